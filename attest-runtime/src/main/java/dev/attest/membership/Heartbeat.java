@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param stalledMs see {@link WorkerReport#stalledMs}
  * @param details present when they have changed, when the coordinator asks, and every few seconds
  * @param epochMs the sender's wall clock, or 0 if unknown; a tagged field
+ * @param stop null unless the sender is stopping, and always up to 0.4.0; a tagged field
  */
 public record Heartbeat(
         WorkerId worker,
@@ -39,7 +40,8 @@ public record Heartbeat(
         State state,
         long stalledMs,
         @Nullable Details details,
-        long epochMs) {
+        long epochMs,
+        @Nullable StopProgress stop) {
     /** For each stalled copy: its partition, the cause's code, the detail, the duration and whether it is movable. */
     private static final Tag STALLS = Tag.createOptional(1);
 
@@ -63,8 +65,17 @@ public record Heartbeat(
     /** The components of a {@link SpeedReport}. */
     private static final Tag SPEED = Tag.createOptional(8);
 
+    /** The components of a {@link StopProgress}. */
+    private static final Tag STOP = Tag.createOptional(9);
+
     /** The characters that the verdict reasons and stall details of one heartbeat share, which keeps it below Kafka's default size limit. */
     private static final int MAX_REASONS_LENGTH = 250_000;
+
+    /** Creates a heartbeat without {@code stop}. */
+    public Heartbeat(
+            WorkerId worker, long uptimeMs, State state, long stalledMs, @Nullable Details details, long epochMs) {
+        this(worker, uptimeMs, state, stalledMs, details, epochMs, null);
+    }
 
     /** Whether the sender accepts tasks. */
     public enum State {
@@ -142,6 +153,9 @@ public record Heartbeat(
         WireWriter writer = new WireWriter(FeatureLevel.LATEST.getFormatVersion());
         if (epochMs != 0) {
             writer.writeTagged(WALL_CLOCK, field -> field.writeLong(epochMs));
+        }
+        if (stop != null) {
+            writer.writeTagged(STOP, field -> field.writeLong(stop.durationMs()).writeLong(stop.remainingMs()));
         }
         return writer.writeWorker(worker)
                 .writeLong(uptimeMs)
@@ -253,14 +267,24 @@ public record Heartbeat(
         long stalledMs = reader.readLong();
         List<Details> details = reader.readList(() -> readDetails(reader));
         reader.checkEnd(
-                STALLS, REACHABILITY, UNCHECKED_PARTITIONING, INTERVAL, TRANSFERS, PENDING_WARM_UPS, WALL_CLOCK, SPEED);
+                STALLS,
+                REACHABILITY,
+                UNCHECKED_PARTITIONING,
+                INTERVAL,
+                TRANSFERS,
+                PENDING_WARM_UPS,
+                WALL_CLOCK,
+                SPEED,
+                STOP);
         return new Heartbeat(
                 worker,
                 uptimeMs,
                 state,
                 stalledMs,
                 details.isEmpty() ? null : addTaggedFields(reader, details.get(0)),
-                reader.readTagged(WALL_CLOCK, WireReader::readLong).orElse(0L));
+                reader.readTagged(WALL_CLOCK, WireReader::readLong).orElse(0L),
+                reader.readTagged(STOP, field -> new StopProgress(field.readLong(), field.readLong()))
+                        .orElse(null));
     }
 
     private static Details addTaggedFields(WireReader reader, Details details) {

@@ -18,6 +18,7 @@ public final class HeartbeatSender {
     private CompletableFuture<Long> pendingAppend = CompletableFuture.completedFuture(0L);
     private final BrokerProbe probe;
     private Heartbeat.@Nullable Details sentDetails;
+    private @Nullable StopProgress stop;
     private boolean wasLeaving;
     private long intervalMs;
     private long sentMs;
@@ -50,6 +51,10 @@ public final class HeartbeatSender {
 
     public void requestDetails() {
         areDetailsRequested = true;
+    }
+
+    public void setStopProgress(StopProgress progress) {
+        stop = progress;
     }
 
     /** Sends a heartbeat if one is due, and returns the milliseconds until the next call. */
@@ -134,7 +139,8 @@ public final class HeartbeatSender {
                 state,
                 stalledMs,
                 details,
-                context.clock().getEpochMs()));
+                context.clock().getEpochMs(),
+                stop));
         var unused = pendingAppend.thenRun(() -> {
             if (isWaiting) {
                 context.scheduling().wake();

@@ -49,6 +49,7 @@ public final class Member {
     private long startMs;
     private long heartbeatReadMs;
     private long restoreProgressMs = Long.MIN_VALUE / 2;
+    private long lastRunningMs = Long.MIN_VALUE / 2;
     private long rebuildingSinceMs = Long.MAX_VALUE;
     private long laggingSinceMs = Long.MAX_VALUE;
     private long hangingSinceMs = Long.MAX_VALUE;
@@ -102,7 +103,8 @@ public final class Member {
         } else if (next.state() == Heartbeat.State.ACTIVE) {
             state = new MemberState.Alive();
         } else if (!(state instanceof MemberState.Leaving)) {
-            state = new MemberState.Leaving(nowMs);
+            state = new MemberState.Leaving(
+                    nowMs - (next.stop() == null ? 0 : next.stop().durationMs()));
         }
         return hasChanged || state.getClass() != previous.getClass();
     }
@@ -148,6 +150,7 @@ public final class Member {
             copies.put(copy.partition(), copy);
             scoreCopy(copy, nowMs);
             inputLag += copy.phase() == PhaseName.RUNNING ? copy.inputLag() : 0;
+            lastRunningMs = copy.phase() == PhaseName.RUNNING ? nowMs : lastRunningMs;
             isRebuilding |= copy.phase() == PhaseName.RESTORING && copy.isRebuilding() && copy.changelogLag() != 0;
             if (previous != null && previous.isRestoringOrWarmingUp() && copy.hasAdvancedSince(previous)) {
                 restoreProgressMs = nowMs;
@@ -266,6 +269,23 @@ public final class Member {
     /** Returns when one of its restoring copies last advanced. */
     public long getRestoreProgressMs() {
         return restoreProgressMs;
+    }
+
+    /** Returns when it last reported a running task. */
+    public long getLastRunningMs() {
+        return lastRunningMs;
+    }
+
+    /** Returns when it exits with its tasks unless its handover advances. Without a report, that is the earliest time. */
+    public long getHandoverDeadlineMs(MemberState.Leaving leaving) {
+        return heartbeat == null || heartbeat.stop() == null
+                ? leaving.sinceMs() + StopProgress.HANDOVER_TIMEOUT_MS
+                : heartbeatReadMs + heartbeat.stop().remainingMs();
+    }
+
+    /** Returns when it exited after a graceful stop, or a time in the distant past. */
+    public long getExitMs() {
+        return hasExited() && state instanceof MemberState.Dead dead ? dead.sinceMs() : Long.MIN_VALUE / 2;
     }
 
     /** Returns for how long it has been behind with its input; negative if it is not. */

@@ -4,6 +4,7 @@ import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
+import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WorkerId;
 import dev.attest.membership.Heartbeat;
 import dev.attest.membership.Member;
@@ -11,6 +12,7 @@ import dev.attest.membership.MemberState;
 import dev.attest.membership.Membership;
 import dev.attest.membership.MembershipContext;
 import dev.attest.placement.ClusterView.Startup;
+import dev.attest.placement.WorkerView.Departure;
 import dev.attest.placement.WorkerView.Status;
 import dev.attest.task.CopyReport;
 import java.util.ArrayList;
@@ -70,14 +72,16 @@ final class ClusterViewBuilder {
         List<Member> live = membership.listLiveMembers();
         long cutStartMs =
                 nowMs - Math.max(membership.computeOverloadAllowanceMs(nowMs), membership.computeWaitAllowanceMs());
+        boolean isScalingDown = isScalingDown(live, nowMs);
         List<WorkerView> workers = membership.getMembers().stream()
                 .filter(member -> !member.isDead() || named.contains(member))
-                .map(member -> createView(member, tasks, live.size(), cutStartMs, nowMs))
+                .map(member -> createView(member, tasks, live.size(), cutStartMs, isScalingDown, nowMs))
                 .toList();
         return new ClusterView(workers, tasks, context.settings().standbyCount(), detectStartup(named, live, nowMs));
     }
 
-    private WorkerView createView(Member member, List<TaskView> tasks, int liveCount, long cutStartMs, long nowMs) {
+    private WorkerView createView(
+            Member member, List<TaskView> tasks, int liveCount, long cutStartMs, boolean isScalingDown, long nowMs) {
         Heartbeat.Details details = member.getDetails();
         if (member.getState() instanceof MemberState.Failed failed) {
             if (member.hasExited()
@@ -91,7 +95,8 @@ final class ClusterViewBuilder {
                     member.getId(), isAwaited ? Status.ABSENT : Status.GONE, member.getZone());
         }
         if (member.getState() instanceof MemberState.Leaving leaving
-                && nowMs - leaving.sinceMs() >= computeReplacementMs(member, liveCount)
+                && nowMs - Math.max(leaving.sinceMs(), member.getLastRunningMs())
+                        >= computeReplacementMs(member, liveCount)
                 && tasks.stream()
                         .noneMatch(task -> task.control().isOwner(member.getId()) || task.hasClaim(member.getId()))) {
             return WorkerView.createWithoutCopies(member.getId(), Status.GONE, member.getZone());
@@ -115,7 +120,43 @@ final class ClusterViewBuilder {
                 laggingMs >= 0 && laggingMs < settings.maxCatchUpMs(),
                 details.speed(),
                 membership.isDegraded(member),
-                member.getState() instanceof MemberState.Leaving leaving ? nowMs - leaving.sinceMs() : 0);
+                createDeparture(member, isScalingDown, nowMs));
+    }
+
+    private Departure createDeparture(Member member, boolean isScalingDown, long nowMs) {
+        if (!(member.getState() instanceof MemberState.Leaving leaving)) {
+            return Departure.NONE;
+        }
+        boolean isAwaitingAgreement = UpgradeStatus.isAwaitingAgreement(context.control(), member.getId());
+        boolean hasTimeToWait = member.getHandoverDeadlineMs(leaving) - nowMs > settings.copyStartMs();
+        return new Departure(
+                nowMs - leaving.sinceMs(),
+                isAwaitingAgreement,
+                hasTimeToWait && !isScalingDown && !isAwaitingAgreement);
+    }
+
+    /**
+     * Returns whether a worker has lately stopped and failed to return, and no other has returned since. Otherwise each stop
+     * of a scale-down would wait for the one before it.
+     */
+    private boolean isScalingDown(List<Member> live, long nowMs) {
+        Set<UUID> restartedDirectories = new HashSet<>();
+        long overdueExitMs = Long.MIN_VALUE;
+        for (Member member : membership.getMembers()) {
+            if (member.isDead()) {
+                restartedDirectories.add(member.getId().directoryId());
+            }
+            if (nowMs - member.getExitMs() >= settings.minAbsenceMs()) {
+                overdueExitMs = Math.max(overdueExitMs, member.getExitMs());
+            }
+        }
+        long lastRestartMs = live.stream()
+                .filter(member -> restartedDirectories.contains(member.getId().directoryId()))
+                .mapToLong(Member::getStartMs)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        // The start is the sender's time, and the exit is read with a delay, so a quick restart can seem to precede it.
+        return overdueExitMs > Math.max(lastRestartMs + settings.joinGapMs(), nowMs - settings.maxScaleDownGapMs());
     }
 
     /**

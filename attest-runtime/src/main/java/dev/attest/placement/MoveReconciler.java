@@ -84,7 +84,10 @@ final class MoveReconciler {
         List<Assignment> ready = new ArrayList<>();
         for (Assignment assignment : assignments) {
             WorkerView owner = assignment.owner;
-            if (owner == null || !owner.canRun(assignment.task) || owner.hasPhase(assignment.task, PhaseName.HALTED)) {
+            if (owner == null
+                    || !(owner.acceptsTasks() || owner.status() == Status.LEAVING)
+                    || owner.isBlocked(assignment.task)
+                    || owner.hasPhase(assignment.task, PhaseName.HALTED)) {
                 continue;
             }
             if (owner.hasPhase(assignment.task, PhaseName.RUNNING)) {

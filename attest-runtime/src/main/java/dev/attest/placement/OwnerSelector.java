@@ -22,6 +22,7 @@ final class OwnerSelector {
 
     private final ClusterView cluster;
     private final ReconcilerSettings settings;
+    private final StopOrder stopOrder;
     private final Map<WorkerView, Double> loads = new HashMap<>();
 
     /** The part of {@link #loads} whose acquisition is in progress. */
@@ -33,6 +34,7 @@ final class OwnerSelector {
     OwnerSelector(ClusterView cluster, ReconcilerSettings settings, List<Assignment> assignments) {
         this.settings = settings;
         this.cluster = cluster;
+        stopOrder = new StopOrder(cluster, assignments, settings.minCopyBytes());
         assignments.forEach(this::addOwnerLoad);
     }
 
@@ -62,10 +64,8 @@ final class OwnerSelector {
         if (owner == null || owner.hasFailed() || owner.isBlocked(task)) {
             failOver(assignment);
         } else if (owner.status() == Status.LEAVING) {
-            if (!handOver(assignment, owner, worker -> !worker.lagsBehind(owner))
-                    && !handOver(assignment, owner, worker -> true)
-                    && !cluster.hasPendingWorker()) {
-                releaseTask(assignment);
+            if (!stopOrder.isQueued(assignment)) {
+                evacuateOwner(assignment, owner);
             }
         } else if (owner.isCutOff() && owner.reports(task, Heartbeat::hasMovableStall)) {
             handOver(assignment, owner, worker -> canAdvanceInstead(task, owner, worker));
@@ -75,6 +75,16 @@ final class OwnerSelector {
             raceOwner(assignment, owner);
         } else if (owner.hasPhase(task, PhaseName.RESTORING) || owner.hasPhase(task, PhaseName.STANDBY)) {
             cancelTransferIfBehind(assignment, owner);
+        }
+    }
+
+    private void evacuateOwner(Assignment assignment, WorkerView owner) {
+        if (stopOrder.awaitsStandby(assignment)) {
+            handOver(assignment, owner, worker -> assignment.standbys.contains(worker) && !worker.lagsBehind(owner));
+        } else if (!handOver(assignment, owner, worker -> !worker.lagsBehind(owner))
+                && !handOver(assignment, owner, worker -> true)
+                && !cluster.hasPendingWorker()) {
+            releaseTask(assignment);
         }
     }
 
@@ -156,7 +166,9 @@ final class OwnerSelector {
         }
         // A leaving owner still runs the task. It does not wait for transfers of other tasks, which defer the warm-up.
         boolean awaitsReceiver = owner.status() == Status.LEAVING
-                && ((best.isWarmUpPending(task) && !best.isReceivingFiles() && owner.leavingMs() < MAX_WARM_UP_WAIT_MS)
+                && ((best.isWarmUpPending(task)
+                                && !best.isReceivingFiles()
+                                && owner.departure().durationMs() < MAX_WARM_UP_WAIT_MS)
                         || (owner.hasPhase(task, PhaseName.RUNNING) && !fitsInBatch(task, best)));
         boolean lacksCapacity =
                 owner.isDegraded() && owner.acceptsTasks() && (best.isLagging() || !best.isMuchFasterThan(owner));
@@ -216,9 +228,11 @@ final class OwnerSelector {
             Assignment assignment, @Nullable WorkerView restarted, Predicate<WorkerView> condition) {
         TaskView task = assignment.task;
         return cluster.getHolders(task).stream()
-                .filter(worker -> !worker.equals(assignment.owner) && worker.canRun(task) && condition.test(worker))
+                .filter(worker -> !worker.equals(assignment.owner) && condition.test(worker))
+                .filter(worker -> worker.canRun(task) || stopOrder.canTakeOver(assignment, worker))
                 .filter(worker -> worker.getOffset(task) >= 0 || assignment.standbys.contains(worker))
                 .min(Comparator.<WorkerView>comparingInt(worker -> rankCopy(assignment, worker, restarted))
+                        .thenComparing(worker -> !worker.acceptsTasks())
                         .thenComparing(WorkerView::missesBroker)
                         .thenComparing(WorkerView::isDegraded)
                         .thenComparingLong(worker -> worker.isCaughtUp(task) ? 0 : -worker.getOffset(task))

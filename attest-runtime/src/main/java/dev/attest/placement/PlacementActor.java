@@ -8,6 +8,7 @@ import dev.attest.membership.HeartbeatSender;
 import dev.attest.membership.Member;
 import dev.attest.membership.Membership;
 import dev.attest.membership.MembershipContext;
+import dev.attest.membership.StopProgress;
 import dev.attest.runtime.Actor;
 import dev.attest.store.error.CorruptionException;
 import dev.attest.store.error.UnsupportedFormatException;
@@ -97,6 +98,8 @@ public final class PlacementActor implements Actor, AutoCloseable {
     private final Election election;
     private @Nullable Observer observer;
     private boolean isAwaitingHandover;
+    private long stopStartMs = Long.MAX_VALUE;
+    private long stopProgressMs = Long.MIN_VALUE;
     private volatile int unprotectedTaskCount = -1;
 
     /** While this worker reads heartbeats, {@code keyedRecordListener} gets the other records of their partition. */
@@ -173,6 +176,32 @@ public final class PlacementActor implements Actor, AutoCloseable {
                         .anyMatch(copy -> copy.isRestoringOrWarmingUp()
                                 && context.control().getTask(copy.partition()).isOwner(context.worker())))
                 .mapToLong(Member::getRestoreProgressMs)
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
+    /**
+     * Returns when this worker, which is leaving, should exit although it has tasks. The timeout restarts while a copy that
+     * will replace one of its own advances, and whenever a worker exits or joins: see {@link StopOrder}.
+     */
+    public long pollHandoverDeadlineMs() {
+        long nowMs = context.clock().getMonotonicMs();
+        stopStartMs = Math.min(stopStartMs, nowMs);
+        stopProgressMs = Math.max(stopProgressMs, stopStartMs);
+        // Most handovers end sooner, so workers that stop together do not all read heartbeats.
+        if (nowMs - stopProgressMs >= StopProgress.HANDOVER_TIMEOUT_MS / 3) {
+            stopProgressMs = Math.max(stopProgressMs, Math.max(pollHandoverProgressMs(), findLastMemberChangeMs()));
+        }
+        long deadlineMs = stopProgressMs + StopProgress.HANDOVER_TIMEOUT_MS;
+        sender.setStopProgress(new StopProgress(nowMs - stopStartMs, deadlineMs - nowMs));
+        return deadlineMs;
+    }
+
+    private long findLastMemberChangeMs() {
+        return Stream.ofNullable(observer)
+                .flatMap(current -> current.membership.getMembers().stream())
+                .filter(Member::hasHeartbeat)
+                .mapToLong(member -> Math.max(member.getStartMs(), member.getExitMs()))
                 .max()
                 .orElse(Long.MIN_VALUE);
     }

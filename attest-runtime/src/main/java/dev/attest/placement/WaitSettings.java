@@ -11,6 +11,8 @@ package dev.attest.placement;
  * @param minAbsenceMs the shortest wait for a failed worker's disk, which covers a restart
  * @param restoreBytesPerMs the assumed speed at which one worker receives copies from its peers
  * @param maxCatchUpMs the longest time for which a worker's input lag defers transfers to it
+ * @param copyStartMs the end of a stop's timeout that is reserved for a new copy to report its first progress
+ * @param maxScaleDownGapMs the longest time from one exit to the next stop in a scale-down
  */
 record WaitSettings(
         long joinGapMs,
@@ -20,6 +22,9 @@ record WaitSettings(
         int tasksPerGap,
         long minAbsenceMs,
         long restoreBytesPerMs,
-        long maxCatchUpMs) {
-    static final WaitSettings DEFAULT = new WaitSettings(1_000, 5_000, 60_000, 8, 64, 20_000, 150_000, 30_000);
+        long maxCatchUpMs,
+        long copyStartMs,
+        long maxScaleDownGapMs) {
+    static final WaitSettings DEFAULT =
+            new WaitSettings(1_000, 5_000, 60_000, 8, 64, 20_000, 150_000, 30_000, 10_000, 60_000);
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCutOff whether it has missed a broker for long enough to lose its stalled tasks
  * @param isCatchingUp whether it has recently fallen behind with its input
  * @param isDegraded whether it is a bottleneck that most other workers are not
- * @param leavingMs for how long it has been {@link Status#LEAVING}, or 0
+ * @param departure {@link Departure#NONE} unless it is {@link Status#LEAVING}
  */
 record WorkerView(
         WorkerId id,
@@ -32,7 +32,7 @@ record WorkerView(
         boolean isCatchingUp,
         @Nullable SpeedReport speed,
         boolean isDegraded,
-        long leavingMs) {
+        Departure departure) {
     /** What its {@link MemberState} and its failure score mean for placement. */
     enum Status {
         /** Has neither reported its copies nor timed out. Its tasks stay where they are. */
@@ -47,9 +47,30 @@ record WorkerView(
         GONE
     }
 
+    /**
+     * Why and since when a worker refuses tasks.
+     *
+     * @param isAwaitingAgreement whether it cannot run under the agreed definition, so that it is not about to restart
+     * @param mayAwaitRestarts whether its stop has time to wait for a standby, and stopped workers are expected to return
+     */
+    record Departure(long durationMs, boolean isAwaitingAgreement, boolean mayAwaitRestarts) {
+        static final Departure NONE = new Departure(0, false, false);
+    }
+
     static WorkerView createWithoutCopies(WorkerId id, Status status, String zone) {
         return new WorkerView(
-                id, status, zone, 1, Map.of(), Set.of(), Reachability.UNKNOWN, false, false, null, false, 0);
+                id,
+                status,
+                zone,
+                1,
+                Map.of(),
+                Set.of(),
+                Reachability.UNKNOWN,
+                false,
+                false,
+                null,
+                false,
+                Departure.NONE);
     }
 
     boolean isAvailable() {
@@ -77,9 +98,13 @@ record WorkerView(
         return isLagging() && !owner.isLagging();
     }
 
+    boolean isRunningTasks() {
+        return copies.values().stream().anyMatch(copy -> copy.phase() == PhaseName.RUNNING);
+    }
+
     /** Returns whether it runs no task, and has copies to catch up or to warm up with. Its own tasks are about to return. */
     boolean isStarting() {
-        return copies.values().stream().noneMatch(copy -> copy.phase() == PhaseName.RUNNING)
+        return !isRunningTasks()
                 && copies.values().stream().anyMatch(copy -> copy.isRestoringOrWarmingUp() && !copy.isRebuilding());
     }
 

@@ -63,7 +63,6 @@ import org.slf4j.LoggerFactory;
 /** The control thread: reads the control topic, checks the log, sends heartbeats and directs the shutdown. */
 final class ControlLoop extends Loop {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlLoop.class);
-    private static final long HANDOVER_TIMEOUT_MS = 30_000;
     private static final long CLOSE_TIMEOUT_MS = 10_000;
     private static final long BALANCE_INTERVAL_MS = 5_000;
 
@@ -97,7 +96,6 @@ final class ControlLoop extends Loop {
     private @Nullable WatermarkExchange watermarks;
     private @Nullable CompletableFuture<?> exitAnnouncement;
     private long deadlineMs = Long.MAX_VALUE;
-    private long handoverProgressMs = Long.MAX_VALUE;
     private long nextBalanceMs = Long.MIN_VALUE;
     private long nextWatchMs = Long.MIN_VALUE;
 
@@ -441,20 +439,10 @@ final class ControlLoop extends Loop {
         return new PlacementActor(membership, watermarks::readReports);
     }
 
-    /** The timeout restarts while a copy that will replace one of this worker's advances. */
-    private long computeHandoverDeadlineMs() {
-        handoverProgressMs = Math.min(handoverProgressMs, getNowMs());
-        // Most handovers end sooner, so workers that stop together do not all read heartbeats.
-        if (placement != null && getNowMs() - handoverProgressMs >= HANDOVER_TIMEOUT_MS / 3) {
-            handoverProgressMs = Math.max(handoverProgressMs, placement.pollHandoverProgressMs());
-        }
-        return handoverProgressMs + HANDOVER_TIMEOUT_MS;
-    }
-
     /** Waits for the coordinator to move the tasks, closes the copies, and announces the exit, each with a timeout. */
     private void advanceShutdown() {
         if (!isClosing) {
-            deadlineMs = computeHandoverDeadlineMs();
+            deadlineMs = placement == null ? getNowMs() : placement.pollHandoverDeadlineMs();
             if (dispatcher.ownsTasks() && context.monitor().getFault() == null && !hasReached(deadlineMs)) {
                 return;
             }

@@ -40,6 +40,7 @@ final class ModelCluster {
         Status status = Status.AVAILABLE;
         boolean isLagging;
         long leavingMs;
+        boolean mayAwaitRestarts;
 
         final Map<Integer, CopyReport> copies = new TreeMap<>();
 
@@ -168,7 +169,9 @@ final class ModelCluster {
                                 ? new SpeedReport(new Speed(50, 100), true, false, SpeedReport.MIN_LAGGING_WAIT_MS, 0)
                                 : null,
                         false,
-                        worker.leavingMs);
+                        worker.status == Status.LEAVING
+                                ? new WorkerView.Departure(worker.leavingMs, false, worker.mayAwaitRestarts)
+                                : WorkerView.Departure.NONE);
     }
 
     /** Plans once, and checks the rules that hold for every plan. */
@@ -181,7 +184,7 @@ final class ModelCluster {
             WorkerId previous = placements[partition].owner();
             if (next.owner() != null && !next.owner().equals(previous)) {
                 ownerChangeCount++;
-                assertThat(createView(workers.get(next.owner())).acceptsTasks()).isTrue();
+                checkNewOwner(workers.get(next.owner()), previous == null ? null : workers.get(previous), partition);
                 if (previous != null && isRunning(workers.get(previous), partition)) {
                     assertThat(getPhase(workers.get(next.owner()), partition))
                             .as("the target of a planned move is warm")
@@ -197,6 +200,19 @@ final class ModelCluster {
             placements[partition] = next;
         }
         return plan;
+    }
+
+    /** A stopping worker gets a task only if it can run it at once, and only from a failed worker or an earlier stop. */
+    private static void checkNewOwner(Worker next, Worker previous, int partition) {
+        if (!createView(next).acceptsTasks()) {
+            assertThat(next.status).isEqualTo(Status.LEAVING);
+            assertThat(getPhase(next, partition)).isIn(PhaseName.STANDBY, PhaseName.RUNNING);
+            assertThat(createView(next).isRunningTasks()).isTrue();
+            if (previous != null && isRunning(previous, partition)) {
+                assertThat(previous.status).isEqualTo(Status.LEAVING);
+                assertThat(previous.leavingMs).isGreaterThanOrEqualTo(next.leavingMs);
+            }
+        }
     }
 
     private static boolean hasFailed(Worker worker) {

@@ -35,6 +35,12 @@ class PlannerPropertyTest {
             assertThat(cluster.computePlan(false)).isEqualTo(cluster.computePlan(false));
             cluster.applyPlan();
             cluster.advanceWorkers();
+            cluster.workers.values().stream()
+                    .filter(worker -> worker.status == Status.LEAVING)
+                    .forEach(worker -> {
+                        worker.leavingMs += 1_000;
+                        worker.mayAwaitRestarts = worker.leavingMs < 20_000;
+                    });
         }
         cluster.workers.values().stream()
                 .filter(worker -> worker.status != Status.AVAILABLE)

@@ -69,6 +69,9 @@ final class ModelApplication {
 
     int ownerRebuildCount;
 
+    /** Counts the workers that exited with tasks. */
+    int handoverTimeoutCount;
+
     /** The time that an owner needs from its claim to running, and the size of each copy. */
     long acquisitionMs;
 

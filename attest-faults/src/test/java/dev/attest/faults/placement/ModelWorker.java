@@ -212,7 +212,10 @@ final class ModelWorker extends Loop {
         long stepNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
         cpuNanos += stepNanos;
         maxStepNanos = Math.max(maxStepNanos, stepNanos);
-        if (isLeaving
+        if (isLeaving && hasReached(placement.pollHandoverDeadlineMs())) {
+            application.handoverTimeoutCount++;
+            kill();
+        } else if (isLeaving
                 && copies.entrySet().stream()
                         .noneMatch(copy -> control.getTask(copy.getKey()).claims().stream()
                                         .anyMatch(
