@@ -239,6 +239,13 @@ public final class SnapshotLoad implements AutoCloseable {
         }
     }
 
+    /** See {@link CheckpointReceiver#setAwaitedByOwner}. It applies to the current receiver, if any. */
+    public void setAwaitedByOwner(boolean isAwaited) {
+        if (receiver != null) {
+            receiver.setAwaitedByOwner(isAwaited);
+        }
+    }
+
     /** Returns whether the load waits for those of other tasks. */
     public boolean isQueued() {
         return logged != null && receiver == null;

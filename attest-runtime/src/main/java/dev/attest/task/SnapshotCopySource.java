@@ -87,6 +87,10 @@ final class SnapshotCopySource {
     private void advanceLoad(SnapshotLoad current, TaskHost host) {
         try {
             boolean isPublished = current.poll();
+            current.setAwaitedByOwner(context.ownership()
+                    .control()
+                    .getTask(partition)
+                    .isOwner(context.ownership().worker()));
             TransferProgress progress = current.getProgress();
             copy.setTransferProgress(progress);
             if (!isPublished && !hasWiped) {

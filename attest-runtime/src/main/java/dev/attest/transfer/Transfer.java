@@ -90,6 +90,7 @@ public final class Transfer implements AutoCloseable {
             checkTimeout(timeoutMs);
         }
         if (step == Step.VERIFY) {
+            receiver.setAwaitedByOwner(isOwner);
             receiver.setThrottled(!isOwner && client.service().getThrottle().isOverloaded());
             scheduling.scheduleStep(CopyThrottle.POLL_INTERVAL_MS);
         }

@@ -35,6 +35,9 @@ public interface CheckpointReceiver extends AutoCloseable {
      */
     void verifyAndPublish(@Nullable CommitRecord logged);
 
+    /** While set, input waits for these files, so no other task's recovery or load defers their verification. */
+    void setAwaitedByOwner(boolean isAwaited);
+
     /** While set, the verification sleeps before each read. */
     void setThrottled(boolean isThrottled);
 

@@ -15,6 +15,7 @@ import dev.attest.store.PinnedCheckpoint;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskStore;
 import dev.attest.store.TransferProgress;
 import dev.attest.store.WriteBuffer;
 import dev.attest.store.error.StoreException;
@@ -75,6 +76,30 @@ class CheckpointTransferTest {
             target.store.setRole(CopyRole.RECOVERING);
             target.store.runMaintenance(0);
             transferCheckpoint(target);
+        }
+        assertTargetHasTheCheckpoint();
+    }
+
+    @Test
+    void recoveringTaskDefersTheVerificationOnlyUntilAnOwnerAwaitsIt() {
+        pinCheckpoint();
+        try (StoreProcess target = new StoreProcess(targetDisk, 3);
+                TaskStore recovering = target.directory.openTask(new TaskIdentity("cluster", new UUID(1, 2), 4))) {
+            recovering.setRole(CopyRole.RECOVERING);
+            recovering.runMaintenance(0);
+            target.store.close();
+            try (CheckpointReceiver receiver =
+                    target.directory.receiveCheckpoint(StoreProcess.IDENTITY, pin.encodeManifest(), () -> {})) {
+                sendChunks(receiver, target);
+                receiver.verifyAndPublish(logged);
+                target.runJobs(Integer.MAX_VALUE);
+                assertThat(receiver.pollIdle()).isFalse();
+
+                receiver.setAwaitedByOwner(true);
+                target.runJobs(Integer.MAX_VALUE);
+
+                assertThat(receiver.pollIdle()).isTrue();
+            }
         }
         assertTargetHasTheCheckpoint();
     }
@@ -382,22 +407,27 @@ class CheckpointTransferTest {
     /** Returns the bytes that the source has sent. */
     private long transferCheckpoint(StoreProcess target) {
         target.store.close();
-        long sentBytes = 0;
         try (CheckpointReceiver receiver =
                 target.directory.receiveCheckpoint(StoreProcess.IDENTITY, pin.encodeManifest(), () -> {})) {
-            for (FileChunk chunk : receiver.listMissingChunks()) {
-                byte[] content = new byte[chunk.length()];
-                pin.readChunk(chunk, content);
-                sentBytes += content.length;
-                receiver.writeChunks(List.of(ByteBuffer.wrap(content)));
-                target.runJobs(Integer.MAX_VALUE);
-            }
+            long sentBytes = sendChunks(receiver, target);
             assertThat(receiver.pollIdle()).isTrue();
             assertThat(receiver.getProgress())
                     .isEqualTo(new TransferProgress(pin.getByteCount(), pin.getByteCount(), 0));
             receiver.verifyAndPublish(logged);
             target.runJobs(Integer.MAX_VALUE);
             assertThat(receiver.pollIdle()).isTrue();
+            return sentBytes;
+        }
+    }
+
+    private long sendChunks(CheckpointReceiver receiver, StoreProcess target) {
+        long sentBytes = 0;
+        for (FileChunk chunk : receiver.listMissingChunks()) {
+            byte[] content = new byte[chunk.length()];
+            pin.readChunk(chunk, content);
+            sentBytes += content.length;
+            receiver.writeChunks(List.of(ByteBuffer.wrap(content)));
+            target.runJobs(Integer.MAX_VALUE);
         }
         return sentBytes;
     }

@@ -40,6 +40,7 @@ final class CheckpointInstaller implements CheckpointReceiver {
     private final AtomicLong receivedBytes = new AtomicLong();
     private final AtomicLong verifiedBytes = new AtomicLong();
     private @Nullable BackgroundJob job;
+    private JobQueue.Priority verificationPriority = JobQueue.Priority.TRANSFER_VERIFICATION;
     private boolean hasWrittenOffer;
     private boolean isClosed;
     private volatile boolean isThrottled;
@@ -152,7 +153,7 @@ final class CheckpointInstaller implements CheckpointReceiver {
         if (isPrefetch != (logged == null)) {
             throw new IllegalArgumentException("logged must be null for a prefetch, and only then");
         }
-        startJob(JobQueue.Priority.TRANSFER_VERIFICATION, context -> {
+        startJob(verificationPriority, context -> {
             if (!prefetchedFiles.isEmpty()) {
                 writeOffer();
             }
@@ -193,6 +194,15 @@ final class CheckpointInstaller implements CheckpointReceiver {
         }
         directory.publishManifest(manifestBytes);
         directory.deleteUnnamedFiles(manifest.listFiles());
+    }
+
+    @Override
+    public void setAwaitedByOwner(boolean isAwaited) {
+        JobQueue.Priority oldPriority = verificationPriority;
+        verificationPriority = isAwaited ? JobQueue.Priority.VERIFICATION : JobQueue.Priority.TRANSFER_VERIFICATION;
+        if (job != null && verificationPriority != oldPriority) {
+            shared.jobs().changePriority(job, oldPriority, verificationPriority);
+        }
     }
 
     @Override
