@@ -36,7 +36,6 @@ class BlockingReadsTest {
     }
 
     @Test
-    @KnownBug("reads of sweeps")
     void sweepLeavesItsReadsToTheBackgroundOnASlowDisk() {
         SimulatedFileSystem fileSystem = new SimulatedDisk(1).mount();
         try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests(), 1)) {
@@ -61,6 +60,29 @@ class BlockingReadsTest {
 
             assertThat(fileSystem.getOperationCount() - startCount)
                     .as("reads of sweeps")
+                    .isZero();
+        }
+    }
+
+    @Test
+    @KnownBug("reads of scans")
+    void scanLeavesItsReadsToTheBackgroundOnASlowDisk() {
+        SimulatedFileSystem fileSystem = new SimulatedDisk(1).mount();
+        try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests(), 1)) {
+            WriteBuffer buffer = process.store.openWriteBuffer(ModelState.DEFINITIONS.subList(0, 1));
+            KeyValueBuffer totals = buffer.getKeyValueStore("totals");
+            for (int index = 0; index < 500; index++) {
+                totals.put(encodeId(0, index), new byte[100]);
+            }
+            StoreLifecycleTest.commit(process.store, buffer);
+            process.drainBackgroundWork();
+            fileSystem.setLookupExecutor(read -> {});
+            long startCount = fileSystem.getOperationCount();
+
+            assertThat(totals.scan(Bytes.EMPTY, null, 500)).hasSize(500);
+
+            assertThat(fileSystem.getOperationCount() - startCount)
+                    .as("reads of scans")
                     .isZero();
         }
     }

@@ -20,12 +20,14 @@ import dev.attest.store.io.ByteReader;
 import dev.attest.store.kv.KeyValueTable;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The changelog stays short, and the digests refuse a rebuild or a sweep that misses an entry. */
@@ -53,6 +55,40 @@ class SweepTest {
             assertThat(maxRetainedBytes).isLessThan(4L * KEY_COUNT * ENTRY_BYTES);
             assertThat(process.store.getDiskBytes()).isLessThan(4L * KEY_COUNT * ENTRY_BYTES);
         }
+    }
+
+    /** A rebuild checks the swept entries against the digest. A checkpoint after each commit invalidates every read. */
+    @ParameterizedTest
+    @CsvSource({"1, 1000", "3, 1000", "2, 7", "1, 1"})
+    void sweepOnASlowDiskKeepsItsPaceAndMissesNoEntry(int commitsPerRead, int commitsPerCheckpoint) {
+        List<Runnable> reads = new ArrayList<>();
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = loadKeys(process, List.of(TOTALS));
+            process.fileSystem.setLookupExecutor(reads::add);
+            for (int count = 1; count <= 600; count++) {
+                IntStream.range(0, 10).forEach(unused -> putKey(buffer, random.nextInt(KEY_COUNT)));
+                buffer.getKeyValueStore(TOTALS.name()).delete(encodeKey(random.nextInt(KEY_COUNT)));
+                commit(process, buffer);
+                while (count % commitsPerRead == 0 && !reads.isEmpty()) {
+                    reads.remove(0).run();
+                }
+                if (count % commitsPerCheckpoint == 0) {
+                    process.drainBackgroundWork();
+                }
+                assertThat(log.countBytesFrom(log.getRebuildOffset())).isLessThan(5L * KEY_COUNT * ENTRY_BYTES);
+            }
+            try (StoreProcess rebuilt = new StoreProcess(new SimulatedDisk(2), 2)) {
+                rebuilt.catchUp(log);
+                assertThat(listEntries(rebuilt.store.openWriteBuffer(List.of(TOTALS))))
+                        .isEqualTo(listEntries(buffer));
+            }
+        }
+    }
+
+    private static List<String> listEntries(WriteBuffer buffer) {
+        return buffer.getKeyValueStore(TOTALS.name()).scan(new byte[0], null, KEY_COUNT).stream()
+                .map(entry -> ModelState.decode(entry.getKey()) + ModelState.decode(entry.getValue()))
+                .toList();
     }
 
     @Test

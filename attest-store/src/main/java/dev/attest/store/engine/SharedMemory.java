@@ -4,10 +4,14 @@ import dev.attest.store.StoreOptions;
 import dev.attest.store.table.MemoryPool;
 import java.util.concurrent.Semaphore;
 
-/** The parts of one memory budget. See {@link dev.attest.store.table.TableContext} for {@code lookupPermits}. */
-record SharedMemory(MemoryPool memtables, MemoryPool indexes, MemoryPool caches, Semaphore lookupPermits) {
+/** The parts of one memory budget. See {@link dev.attest.store.table.TableContext} for the permits. */
+record SharedMemory(
+        MemoryPool memtables, MemoryPool indexes, MemoryPool caches, Semaphore lookupPermits, Semaphore sweepPermits) {
     /** Each can keep a value of 8 KB, and the pages that it has read. */
     private static final int MAX_BACKGROUND_LOOKUP_COUNT = 8_192;
+
+    /** Each keeps 0.5 to 4 MiB of entries. */
+    private static final int MAX_BACKGROUND_SWEEP_COUNT = 16;
 
     static SharedMemory divideBudget(StoreOptions options) {
         long budgetBytes = options.memoryBudgetBytes();
@@ -16,6 +20,7 @@ record SharedMemory(MemoryPool memtables, MemoryPool indexes, MemoryPool caches,
                 new MemoryPool(budgetBytes / 4),
                 indexes,
                 new MemoryPool(budgetBytes / 8, indexes),
-                new Semaphore(MAX_BACKGROUND_LOOKUP_COUNT));
+                new Semaphore(MAX_BACKGROUND_LOOKUP_COUNT),
+                new Semaphore(MAX_BACKGROUND_SWEEP_COUNT));
     }
 }

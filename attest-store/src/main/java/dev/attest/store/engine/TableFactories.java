@@ -23,6 +23,7 @@ final class TableFactories implements AutoCloseable {
     private final MemoryAccount indexMemory;
     private final MemoryAccount cacheMemory;
     private final Semaphore lookupPermits;
+    private final Semaphore sweepPermits;
 
     TableFactories(FileSystem fileSystem, StoreOptions options, SharedMemory memory, long seed) {
 
@@ -32,6 +33,7 @@ final class TableFactories implements AutoCloseable {
         indexMemory = memory.indexes().openAccount();
         cacheMemory = memory.caches().openAccount();
         lookupPermits = memory.lookupPermits();
+        sweepPermits = memory.sweepPermits();
     }
 
     /** Returns factories with a small memory budget of their own. */
@@ -64,6 +66,6 @@ final class TableFactories implements AutoCloseable {
     }
 
     private TableContext createContext(StoreDefinition definition) {
-        return new TableContext(definition.name(), options, indexMemory, cacheMemory, lookupPermits);
+        return new TableContext(definition.name(), options, indexMemory, cacheMemory, lookupPermits, sweepPermits);
     }
 }

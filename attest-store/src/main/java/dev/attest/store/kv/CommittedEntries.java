@@ -84,6 +84,12 @@ final class CommittedEntries implements KeyValueReader {
         return openCursor(from, to, LongUnaryOperator.identity());
     }
 
+    /** Like {@link #openLatestCursor}, with {@code runEntries} in place of the runs. */
+    EntryCursor overlayLatestEntries(byte[] from, EntryCursor runEntries) {
+        return new MergingCursor(
+                List.of(order.openCursor(from, null, committedEnd, LongUnaryOperator.identity()), runEntries));
+    }
+
     private EntryCursor openCursor(byte[] from, byte @Nullable [] to, LongUnaryOperator versionSelector) {
         hasRangeScans |= to != null;
         // Sweeps and queues have no upper bound, and read each chunk once.

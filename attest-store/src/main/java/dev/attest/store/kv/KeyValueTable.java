@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyValueTable implements Table {
     private final TableContext context;
     private final CommittedEntries committed;
+    private final SweepReader sweepReader;
     private SweepState state = new SweepState(new ContentSummary(), new RebuildStart(0, 0));
     private SweepState flushedState = state;
 
@@ -56,6 +57,7 @@ public final class KeyValueTable implements Table {
     private KeyValueTable(TableContext context, FileSystem fileSystem, long seed) {
         this.context = context;
         committed = new CommittedEntries(context, fileSystem, seed);
+        sweepReader = new SweepReader(committed, context.sweepPermits());
     }
 
     /** Returns a factory whose hash tables depend on {@code seed}, so that no fixed set of keys collides. */
@@ -270,6 +272,7 @@ public final class KeyValueTable implements Table {
     @Override
     public void dropBuffer() {
         if (layers != null) {
+            sweepReader.cancelRead();
             layers.drop();
             layers = null;
         }
@@ -296,7 +299,7 @@ public final class KeyValueTable implements Table {
         SweepState next = getLayers().seal(entries, open -> {
             int deltaBytes = entries.getLength();
             open.advanceSweep(
-                    context, commit, committed, otherBytes + deltaBytes, windowStartSequence, maxSweptBytes, entries);
+                    context, commit, sweepReader, otherBytes + deltaBytes, windowStartSequence, maxSweptBytes, entries);
             sweptBytes = entries.getLength() - deltaBytes;
             // An empty section has no sweep state, and is a rebuild start itself.
             if (isErasing && (open.content.entryCount > 0 || deltaBytes > 0)) {

@@ -151,7 +151,7 @@ final class SweepState {
     void advanceSweep(
             TableContext context,
             TableCommit commit,
-            CommittedEntries entries,
+            SweepReader reader,
             long newBytes,
             long windowStartSequence,
             long maxBytes,
@@ -176,12 +176,18 @@ final class SweepState {
         if (maxBytes == 0) {
             return;
         }
+        SweepReader.Step step = reader.pollStep(active.cursor(), SWEEP_RATE * newBytes, slackBytes / 16);
+        if (step == null) {
+            return;
+        }
         ContentSummary swept = active.swept();
-        long targetBytes = swept.byteCount + Math.min(maxBytes, Math.max(SWEEP_RATE * newBytes, slackBytes / 16));
-        EntryCursor cursor = entries.openLatestCursor(active.cursor(), null);
+        long targetBytes = swept.byteCount + Math.min(maxBytes, step.byteCount());
+        EntryCursor cursor = step.cursor();
+        byte[] endKey = step.endKey();
         while (cursor.advance()) {
-            if (swept.byteCount >= targetBytes) {
+            if (swept.byteCount >= targetBytes || (endKey != null && cursor.compareKey(endKey) >= 0)) {
                 active = new ActiveSweep(active.start(), cursor.copyKey(), swept);
+                reader.tryStartRead(active.cursor(), Math.min(maxBytes, step.byteCount()));
                 return;
             }
             if (!cursor.isTombstone()) {
