@@ -68,12 +68,17 @@ final class InputProbe {
 
     /** Returns whether {@code input} can have lost records from {@code offset} on, which takes an election there. */
     static boolean hasElectionFrom(DamagedLog log, TopicPartition input, long offset) {
+        return hasElectionBetween(log, input, offset, Long.MAX_VALUE);
+    }
+
+    /** Like {@link #hasElectionFrom}, for the records below {@code endOffset}. */
+    static boolean hasElectionBetween(DamagedLog log, TopicPartition input, long offset, long endOffset) {
         return log
                 .waitForResult(
                         "the elections of " + input, log.getSource().getLog().findLeaderChanges(input, 0, offset))
                 .offsets()
                 .stream()
-                .anyMatch(election -> election >= offset);
+                .anyMatch(election -> election >= offset && election < endOffset);
     }
 
     /** Returns whether {@code input} has lost its end, and with it records that a task at {@code position} has read. */

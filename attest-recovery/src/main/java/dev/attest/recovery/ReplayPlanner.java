@@ -86,7 +86,7 @@ final class ReplayPlanner {
         PriorityOrder order = new PriorityOrder(
                 planned.offsetBeforeReplay(),
                 planned.offsetBeforeResults(),
-                planned.comparesValues()
+                (planned.comparesValues() || mayHaveReplacedInput(log, expectations))
                         && expectations.values().stream()
                                 .allMatch(earlier -> earlier.order().comparesValues()),
                 planned.timeBounds());
@@ -96,6 +96,16 @@ final class ReplayPlanner {
                     ordered, entry.getKey().getName(), entry.getValue().withOrder(order));
         }
         return ordered;
+    }
+
+    /** After an election, an input can have other records at the replayed offsets. Only the values of the results show another amount. */
+    private static boolean mayHaveReplacedInput(DamagedLog log, Map<TaskResults, ReplayExpectation> expectations) {
+        return expectations.entrySet().stream()
+                .anyMatch(entry -> InputProbe.hasElectionBetween(
+                        log,
+                        entry.getKey().input(),
+                        entry.getValue().startOffset(),
+                        entry.getValue().endOffset()));
     }
 
     /** Returns {@code progress} with the order in which the results show that the task has merged its {@code partitions}. */

@@ -338,7 +338,6 @@ class IncompleteEvidenceTest extends PlanTestBase {
     }
 
     @Test
-    @KnownBug("total after a plan without a loss")
     void replayAfterAnImportOfTotalsFindsAPaymentWithAnotherAmount() {
         StateDisk older = machine.getDisk().copy(2);
         SimulatedPartition payments = environment.getPartition(input, 0);
@@ -352,11 +351,26 @@ class IncompleteEvidenceTest extends PlanTestBase {
         machine.replaceDisk(older);
         publishHaltForLostCommits();
 
-        if (acceptEveryPlan(Recovery::resumeTasks).isEmpty()) {
-            assertThat(processPayment("next", 100))
-                    .as("total after a plan without a loss")
-                    .allMatch(result -> result.contains("\"total_minor\":610,"));
-        }
+        assertThat(acceptEveryPlan(Recovery::resumeTasks)).isEmpty();
+        assertThat(processPayment("next", 100)).as("results after a replay with another amount").isEmpty();
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks)).isNotEmpty();
+    }
+
+    @Test
+    void replayAfterAnImportOfTotalsNeedsNoAcceptanceIfTheElectionFollowsItsInput() {
+        StateDisk older = machine.getDisk().copy(2);
+        importTotal(500);
+        runWorker();
+        assertThat(processPayment("kept", 10)).singleElement().asString().contains("\"total_minor\":510,");
+        environment.getPartition(input, 0).electLeader();
+        changelog.truncateTo(keptEndOffset);
+        machine.replaceDisk(older);
+        publishHaltForLostCommits();
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks)).isEmpty();
+
+        assertThat(processPayment("next", 100)).singleElement().asString().contains("\"total_minor\":610,");
     }
 
     /** The hold keeps the coordinator from raising the level. */
