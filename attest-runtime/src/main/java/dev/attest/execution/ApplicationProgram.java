@@ -119,7 +119,8 @@ public final class ApplicationProgram implements Program {
     @Override
     public List<String> listInputsWithOtherHash(InputProgress progress) {
         return topics.inputs().stream()
-                .filter(topic -> Stream.of(ResizeGate.ATTRIBUTE_PREFIX + topic, StatePartitionCheck.ATTRIBUTE_NAME)
+                .filter(topic -> progress.attributes().containsKey(OtherHashEvidence.ATTRIBUTE_PREFIX + topic)
+                        || Stream.of(ResizeGate.ATTRIBUTE_PREFIX + topic, StatePartitionCheck.ATTRIBUTE_NAME)
                         .flatMap(name -> Stream.ofNullable(progress.attributes().get(name)))
                         .anyMatch(evidence -> !PartitionerEvidence.parseCandidateNames(evidence)
                                 .contains(Partitioner.MURMUR2.name())))

@@ -27,6 +27,7 @@ final class InputChecks {
     private final CoveringRequest<Boolean> partitionCount;
     private final CoveringRequest<Boolean> settings;
     private final @Nullable ResizeGate resizeGate;
+    private final @Nullable OtherHashEvidence otherHash;
     private final @Nullable BacklogGate backlogGate;
 
     private @Nullable String misrouting;
@@ -34,16 +35,18 @@ final class InputChecks {
     /** Timestamps up to this are valid, as of an earlier reading of the brokers' clock. */
     private long timestampLimitMs;
 
-    /** {@code resizeGate} is null if the keys need no check. */
+    /** {@code resizeGate} is null if the keys need no check, and {@code otherHash} unless the input may have any partition count. */
     InputChecks(
             Application application,
             Application.InputBinding<?, ?> binding,
             InputLayout layout,
             InputQueue queue,
             @Nullable ResizeGate resizeGate,
+            @Nullable OtherHashEvidence otherHash,
             TaskTime time,
             ExecutionContext context) {
         this.resizeGate = resizeGate;
+        this.otherHash = otherHash;
         this.layout = layout;
         partitions = layout.getPartitions(queue.getPartition().topic());
         this.queue = queue;
@@ -69,7 +72,7 @@ final class InputChecks {
             Application.InputBinding<?, ?> binding,
             InputQueue buffered,
             ExecutionContext context) {
-        return new InputChecks(application, binding, layout, buffered, resizeGate, time, context);
+        return new InputChecks(application, binding, layout, buffered, resizeGate, otherHash, time, context);
     }
 
     /**
@@ -80,6 +83,11 @@ final class InputChecks {
     void beginFirstRecord() {
         if (resizeGate != null) {
             misrouting = resizeGate.checkFirstRecord(queue, partitionCount);
+        } else if (otherHash != null) {
+            byte[] key = queue.getRecords().copyKey(queue.getFirstIndex());
+            if (key != null) {
+                otherHash.addKey(key);
+            }
         }
         long timestampMs = queue.getFirstTimestampMs();
         if (isInvalid(timestampMs)) {

@@ -18,12 +18,14 @@ final class ResizeGate {
 
     private final InputPartitions partitions;
     private final PartitionerEvidence evidence;
+    private final String otherHashAttributeName;
     private final ExecutionContext context;
     private @Nullable Request<Boolean> revocation;
 
     ResizeGate(InputPartitions partitions, int taskCount, ExecutionContext context) {
         this.partitions = partitions;
         this.context = context;
+        otherHashAttributeName = OtherHashEvidence.ATTRIBUTE_PREFIX + partitions.getTopic();
         evidence = new PartitionerEvidence(ATTRIBUTE_PREFIX + partitions.getTopic(), context.partition(), taskCount);
         evidence.loadAttribute(context.progress().attributes());
     }
@@ -79,5 +81,9 @@ final class ResizeGate {
 
     void saveAttributes(Map<String, String> attributes) {
         evidence.saveAttribute(attributes);
+        if (evidence.getPartitioner() != null) {
+            // Enough keys now show the hash, which supersedes what a former version has recorded.
+            attributes.remove(otherHashAttributeName);
+        }
     }
 }

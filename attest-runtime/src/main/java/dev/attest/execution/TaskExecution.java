@@ -40,6 +40,7 @@ final class TaskExecution implements Execution {
     private final List<InputRunner<?, ?>> inputs = new ArrayList<>();
 
     private final List<ResizeGate> resizeGates = new ArrayList<>();
+    private final List<OtherHashEvidence> otherHashes = new ArrayList<>();
     private final TableGate tables;
     private final RecordCalls calls;
     private final Slices slices;
@@ -110,6 +111,11 @@ final class TaskExecution implements Execution {
             resizeGate = new ResizeGate(partitions, scope.getTaskCount(), context);
             resizeGates.add(resizeGate);
         }
+        OtherHashEvidence otherHash = null;
+        if (scope.getTaskCount() > 1 && binding.topic().hasAnyPartitionCount()) {
+            otherHash = new OtherHashEvidence(partitions.getTopic(), scope.getTaskCount(), context);
+            otherHashes.add(otherHash);
+        }
         InputRunner<?, ?> first = null;
         for (TopicPartition partition : partitions.listPartitions()) {
             var queue = new InputQueue(
@@ -121,7 +127,7 @@ final class TaskExecution implements Execution {
             queue.setPlannedReplay(new PlannedReplay(queue, application, definitions, context));
             scope.addHandover(queue);
             var checks = new InputChecks(
-                    application, binding, scope.getInputLayout(), queue, resizeGate, scope.getTime(), context);
+                    application, binding, scope.getInputLayout(), queue, resizeGate, otherHash, scope.getTime(), context);
             InputRunner<?, ?> runner = first == null
                     ? new InputRunner<>(binding, queue, checks, scope, deadLetters)
                     : first.createAddedRunner(queue, checks);
@@ -306,6 +312,7 @@ final class TaskExecution implements Execution {
             input.getQueue().saveAttributes(attributes);
         }
         resizeGates.forEach(gate -> gate.saveAttributes(attributes));
+        otherHashes.forEach(evidence -> evidence.saveAttribute(attributes));
         TimeReport report = order == null ? null : order.prepareCommit(attributes);
         InputProgress progress = new InputProgress(
                 getPositions(),

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -80,26 +81,44 @@ class JobChangeLimitsTest {
     }
 
     @Test
-    @KnownBug("Expecting code to raise a throwable")
     void removedStageOfAnInputWithAnyPartitionCountThatMovesKeysIsRefused() {
+        TestDriver driver = new TestDriver(createJobWithAnyPartitionCount(), 2);
+        sendKeysByCrc32(driver, INPUT.withAnyPartitionCount());
+        assertRefused(driver, createJobWithoutStage());
+    }
+
+    @Test
+    void stageOfAnInputWithAnyPartitionCountCanBeRemovedOnceItsProducersUseMurmur2() {
         Topic<String, String> input = INPUT.withAnyPartitionCount();
-        TestDriver driver = new TestDriver(
-                Application.builder()
-                        .addStore(NAMES)
-                        .addInput(input, Processors.forward(STAGE))
-                        .addRepartition(STAGE, store(NAMES))
-                        .uses(NAMES)
-                        .build(),
-                2);
+        TestDriver driver = new TestDriver(createJobWithAnyPartitionCount(), 2);
         sendKeysByCrc32(driver, input);
-        assertRefused(
-                driver,
-                Application.builder()
-                        .addStore(NAMES)
-                        .addInput(INPUT, store(NAMES))
-                        .uses(NAMES)
-                        .dropTopic(STAGE)
-                        .build());
+        for (int index = 0; index < 200; index++) {
+            String key = "key-" + index;
+            driver.sendToPartition(input, Partitioner.MURMUR2.selectPartition(key.getBytes(UTF_8), 2), key, "name", 0);
+        }
+        driver.processInput();
+
+        driver.crashAndUpgrade(createJobWithoutStage());
+
+        assertThatCode(driver::processInput).doesNotThrowAnyException();
+    }
+
+    private static Application createJobWithAnyPartitionCount() {
+        return Application.builder()
+                .addStore(NAMES)
+                .addInput(INPUT.withAnyPartitionCount(), Processors.forward(STAGE))
+                .addRepartition(STAGE, store(NAMES))
+                .uses(NAMES)
+                .build();
+    }
+
+    private static Application createJobWithoutStage() {
+        return Application.builder()
+                .addStore(NAMES)
+                .addInput(INPUT, store(NAMES))
+                .uses(NAMES)
+                .dropTopic(STAGE)
+                .build();
     }
 
     private static void sendKeysByCrc32(TestDriver driver, Topic<String, String> input) {
