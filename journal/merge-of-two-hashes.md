@@ -6,8 +6,8 @@
 
 **Fix.** Such a merged stream is not partitioned, so the next stateful step adds a stage. A halt at the first key that contradicts murmur2 would cost nothing, but gives no result.
 
-**Limit.** A topic that the job writes and reads counts as a source, so its merge with another source still needs `repartition` unless that producer uses murmur2.
+**A topic that the job writes and reads** at first counted as a source, which left the same bug. Its merge with a source now gets the stage too. If the job declares that topic's `to` only after the merge, the later steps are already built without a stage, so `build` refuses the job and names both remedies. Adding a stage afterwards would change the names and traits of those steps, and was not built.
 
-**Test.** `ChainedStepsTest.mergeOfASourceAndAStageGivesAKeyOneState`.
+**Tests.** `ChainedStepsTest.mergeOfASourceAndAStageGivesAKeyOneState`, and `SourcePartitionsTest.mergeOfASourceAndAWrittenTopicGivesAKeyOneState` and `mergeWithATopicThatALaterStepWritesIsRefused`.
 
 **Cost.** Such a job gains a stage at the upgrade, also if its producer uses murmur2.

@@ -74,6 +74,7 @@ final class Graph {
     private final Map<String, Output> outputs = new LinkedHashMap<>();
     private final Set<String> hashedOutputs = new HashSet<>();
     private final Map<String, List<Shape<?, ?>>> writtenStreams = new HashMap<>();
+    private final List<Map.Entry<String, Shape<?, ?>>> unstagedInputs = new ArrayList<>();
     private final Map<String, Integer> countsByOperation = new HashMap<>();
 
     /** Whether a result depends on the order of two inputs, although the job may have no store that depends on time. */
@@ -190,6 +191,23 @@ final class Graph {
         return outputs.containsKey(identifyTopic(topic));
     }
 
+    /** Returns whether the job places some keys of {@code stream} by murmur2, and a producer places others, so far as it is declared. */
+    boolean hasTwoHashes(Shape<?, ?> stream) {
+        return !stream.has(Shape.Trait.STAGED)
+                && stream.sources().stream().map(this::isHashedOutput).distinct().count() > 1;
+    }
+
+    private boolean isHashedOutput(Topic<?, ?> topic) {
+        Output output = outputs.get(identifyTopic(topic));
+        return output != null
+                && (output.partitioning() == Partitioning.KEY_HASH || hashedOutputs.contains(identifyTopic(topic)));
+    }
+
+    /** Declares that the stateful step {@code label} reads {@code stream} without a stage. A later step can still write one of its sources. */
+    void requireOneHash(String label, Shape<?, ?> stream) {
+        unstagedInputs.add(Map.entry(label, stream));
+    }
+
     void requireOrder() {
         needsOrder = true;
     }
@@ -204,6 +222,14 @@ final class Graph {
             }
         }
         new CycleCheck(sorted).refuseCycles();
+        for (var input : unstagedInputs) {
+            if (hasTwoHashes(input.getValue())) {
+                throw createError(
+                        input.getKey(),
+                        "reads the merge of a source and a topic that the job writes, which can have one key in two tasks. Call"
+                                + " repartition() after the merge, or declare the to() of that topic before the merge");
+            }
+        }
 
         ApplicationBuilder builder = Application.builder();
         for (StoreSpec store : stores.values()) {

@@ -151,8 +151,9 @@ public final class KStream<K, V> {
         }
         step.addSuccessor(merged, merged::openSuccessors);
         other.step.addSuccessor(merged, merged::openSuccessors);
+        Shape<K, V> mergedShape = shape.merge(other.shape);
         return new KStream<>(
-                graph, merged, shape.merge(other.shape), lateTopic == null ? other.lateTopic : lateTopic, null);
+                graph, merged, graph.hasTwoHashes(mergedShape) ? mergedShape.without(Shape.Trait.PARTITIONED) : mergedShape, lateTopic == null ? other.lateTopic : lateTopic, null);
     }
 
     /** Calls {@code action} at least once for each record, and passes the record on. */
@@ -360,7 +361,11 @@ public final class KStream<K, V> {
 
     /** Returns this stream with each key in one task, for the stateful step {@code name}. */
     KStream<K, V> requirePartitioned(String label, String name) {
-        return shape.has(Shape.Trait.PARTITIONED) ? this : addStage(label, name + "-repartition");
+        if (!shape.has(Shape.Trait.PARTITIONED)) {
+            return addStage(label, name + "-repartition");
+        }
+        graph.requireOneHash(label, shape);
+        return this;
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.attest.dsl;
 
+import java.util.stream.Stream;
+import java.util.List;
 import dev.attest.api.Topic;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -13,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param delayMs the part of the longest stream time from a result's timestamp to its delivery that the stores of later steps have
  *     in their names and times. Its calculation must never change
  * @param extraDelayMs the remainder, by which their handlers are delayed. It is known once the graph is complete
+ * @param sources the topics whose producers have selected the tasks, unless it is {@link Trait#STAGED}
  */
 record Shape<K, V>(
         @Nullable Serde<K> keySerde,
         @Nullable Serde<V> valueSerde,
         Set<Trait> traits,
         long delayMs,
-        LongSupplier extraDelayMs) {
+        LongSupplier extraDelayMs,
+        List<Topic<?, ?>> sources) {
     enum Trait {
         /** Each key is in one task. */
         PARTITIONED,
@@ -36,7 +40,7 @@ record Shape<K, V>(
 
     static <K, V> Shape<K, V> of(Topic<K, V> topic, LongSupplier extraDelayMs) {
         Shape<K, V> shape =
-                new Shape<>(topic.keySerde(), topic.valueSerde(), ALL_TRAITS, 0, extraDelayMs).without(Trait.STAGED);
+                new Shape<>(topic.keySerde(), topic.valueSerde(), ALL_TRAITS, 0, extraDelayMs, List.of(topic)).without(Trait.STAGED);
         return topic.hasAnyPartitionCount() ? shape.without(Trait.PARTITIONED) : shape;
     }
 
@@ -45,15 +49,15 @@ record Shape<K, V>(
     }
 
     <K2> Shape<K2, V> withKeySerde(@Nullable Serde<K2> serde) {
-        return new Shape<>(serde, valueSerde, traits, delayMs, extraDelayMs);
+        return new Shape<>(serde, valueSerde, traits, delayMs, extraDelayMs, sources);
     }
 
     <V2> Shape<K, V2> withValueSerde(@Nullable Serde<V2> serde) {
-        return new Shape<>(keySerde, serde, traits, delayMs, extraDelayMs);
+        return new Shape<>(keySerde, serde, traits, delayMs, extraDelayMs, sources);
     }
 
     Shape<K, V> withTraits(Set<Trait> value) {
-        return new Shape<>(keySerde, valueSerde, value, delayMs, extraDelayMs);
+        return new Shape<>(keySerde, valueSerde, value, delayMs, extraDelayMs, sources);
     }
 
     Shape<K, V> without(Trait removed) {
@@ -61,7 +65,7 @@ record Shape<K, V>(
     }
 
     Shape<K, V> withDelayMs(long value) {
-        return new Shape<>(keySerde, valueSerde, traits, value, extraDelayMs);
+        return new Shape<>(keySerde, valueSerde, traits, value, extraDelayMs, sources);
     }
 
     long computeTotalDelayMs() {
@@ -87,7 +91,8 @@ record Shape<K, V>(
                         valueSerde == null ? other.valueSerde : valueSerde,
                         traits.stream().filter(other::has).collect(Collectors.toSet()),
                         Math.max(delayMs, other.delayMs),
-                        combineExtraDelays(other))
+                        combineExtraDelays(other),
+ Stream.concat(sources.stream(), other.sources.stream()).distinct().toList())
                 .without(Trait.ONE_OPERATOR);
         return has(Trait.STAGED) == other.has(Trait.STAGED) ? merged : merged.without(Trait.PARTITIONED);
     }

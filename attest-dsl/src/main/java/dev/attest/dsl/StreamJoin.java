@@ -71,7 +71,8 @@ final class StreamJoin<K, V, W, R> {
                 null,
                 Shape.ALL_TRAITS,
                 storedDelayMs,
-                () -> delayMs - storedDelayMs + extraDelayMs.getAsLong());
+                () -> delayMs - storedDelayMs + extraDelayMs.getAsLong(),
+ left.stream().getShape().sources());
         shape = left.stream().getShape().has(Shape.Trait.STAGED)
                         || right.stream().getShape().has(Shape.Trait.STAGED)
                 ? staged

@@ -1,5 +1,6 @@
 package dev.attest.testkit;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
@@ -87,7 +88,6 @@ class SourcePartitionsTest {
     }
 
     @Test
-    @KnownBug("counts of the key")
     void mergeOfASourceAndAWrittenTopicGivesAKeyOneState() {
         Topic<String, String> middle = SimulatedJob.createTopic("middle");
         Topic<String, String> other = SimulatedJob.createTopic("other");
@@ -108,6 +108,15 @@ class SourcePartitionsTest {
                 .extracting(InputRecord::getValue)
                 .as("counts of the key")
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void mergeWithATopicThatALaterStepWritesIsRefused() {
+        Topic<String, String> middle = SimulatedJob.createTopic("middle");
+        builder.stream(SimulatedJob.createTopic("other")).merge(builder.stream(middle)).count("counts");
+        builder.stream(INPUT).to(middle);
+
+        assertThatThrownBy(builder::build).hasMessageContainingAll("count(counts)", "repartition()");
     }
 
     private static void addWindows(KStream<String, String> stream) {
