@@ -57,8 +57,7 @@ class TableDowntimeTest {
     }
 
     @Test
-    @KnownBug("the other processor's entry")
-    void reloadKeepsAnEntryThatAnotherProcessorWrote() {
+    void reloadThatDeletesAnotherProcessorsEntryNeedsAcceptance() {
         var table = KeyValueSpec.of("table", Serdes.String(), Serdes.String());
         SimulatedJob job = new SimulatedJob(
                 Application.builder()
@@ -85,14 +84,17 @@ class TableDowntimeTest {
         }
         assertThatThrownBy(job.restartWorker()::throwNextHalt).hasMessageContaining("delete.retention.ms");
 
-        createRecovery(job).apply(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT));
+        assertThatThrownBy(() -> createRecovery(job)
+                        .apply(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT)))
+                .hasMessageContaining("another processor has written to store 'table'");
+
+        ResultPolicy policy = new ResultPolicy(/* mayRepeat= */ false, /* maySkip= */ true, /* isMatchConfirmed= */ false);
+        createRecovery(job).apply(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, policy));
         createRecovery(job).apply(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
         job.settle();
         job.sendRecord(INPUT, 0, "", "", 4);
 
-        List<String> results = job.readValues(OUTPUT);
-        assertThat(results).hasSize(2);
-        assertThat(results.get(1)).as("the other processor's entry").isEqualTo("written");
+        assertThat(job.readValues(OUTPUT)).containsExactly("null", "null");
     }
 
     private static void compactRows(SimulatedJob job) {

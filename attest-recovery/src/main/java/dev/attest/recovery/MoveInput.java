@@ -190,6 +190,20 @@ public final class MoveInput {
                 });
     }
 
+    /** A reload cannot tell another processor's entry from a row whose tombstone the task has missed. */
+    private static void checkNoOtherWriter(
+            DamagedLog log, InputProgress progress, TopicPartition table, ResultPolicy policy) {
+        String store = progress.attributes().get(TableFreshness.WRITER_ATTRIBUTE_PREFIX + log.getName(table));
+        if (store != null) {
+            log.addLoss(
+                    Loss.Kind.INCOMPLETE_STATE,
+                    log.getTask(table),
+                    policy.maySkip(),
+                    "another processor has written to store '" + store + "', and the reload deletes each entry whose key " + table
+                            + " lacks. Pass --skip-results to continue without those entries");
+        }
+    }
+
     /** Permits the gaps up to the end of {@code input}, so that the records between them get results. */
     private static void acceptGaps(
             DamagedLog log,
@@ -212,7 +226,10 @@ public final class MoveInput {
                         policy.maySkip(),
                         Objects.requireNonNull(log.getControl().getTask(task).halt())
                                 .reason());
-            case MATERIALIZED_TABLE -> checkNoBacklog(log, plan.getProgress(), input, policy);
+            case MATERIALIZED_TABLE -> {
+                checkNoBacklog(log, plan.getProgress(), input, policy);
+                checkNoOtherWriter(log, plan.getProgress(), input, policy);
+            }
             case STREAM ->
                 log.addImpliedLoss(new Loss(
                         Loss.Kind.MISSING_RESULTS,

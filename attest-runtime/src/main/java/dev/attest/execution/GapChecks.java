@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.Map;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.log.InputGaps;
 import dev.attest.store.InputProgress;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class GapChecks implements AccessScope.StoreListener {
     private final List<GapCheck> checks = new ArrayList<>();
     private final List<GapCheck> customChecks = new ArrayList<>();
+
+    /** The attributes of {@link TableFreshness#WRITER_ATTRIBUTE_PREFIX} that this execution has found due. */
+    private final Map<String, String> writerAttributes = new TreeMap<>();
+
     private final TaskScope scope;
     private final boolean isOrdered;
 
@@ -44,7 +49,7 @@ final class GapChecks implements AccessScope.StoreListener {
                 customChecks.add(check);
                 scope.getAccess().setStoreListener(this);
             } else {
-                scope.getStores().addFilter(StoreLayout.getName(store), rows -> new CheckedRows(rows, check));
+                scope.getStores().addFilter(StoreLayout.getName(store), rows -> new CheckedRows(rows, check, store.name()));
             }
         }
     }
@@ -106,6 +111,7 @@ final class GapChecks implements AccessScope.StoreListener {
             return progress;
         }
         SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        attributes.putAll(writerAttributes);
         for (GapCheck check : checks) {
             long position = check.getInput().getQueue().getPosition().offset();
             check.getGaps().endPassedRange(position, timeMs);
@@ -124,8 +130,11 @@ final class GapChecks implements AccessScope.StoreListener {
     private final class CheckedRows implements KeyValueBuffer {
         private final KeyValueBuffer rows;
         private final GapCheck check;
+        private final String storeName;
+        private boolean hasOtherWriter;
 
-        CheckedRows(KeyValueBuffer rows, GapCheck check) {
+        CheckedRows(KeyValueBuffer rows, GapCheck check, String storeName) {
+            this.storeName = storeName;
             this.rows = rows;
             this.check = check;
         }
@@ -156,6 +165,14 @@ final class GapChecks implements AccessScope.StoreListener {
         public void put(byte[] key, byte[] value) {
             rows.put(key, value);
             recordWrite(key);
+            if (!hasOtherWriter && !isMaterializing()) {
+                hasOtherWriter = true;
+                writerAttributes.put(TableFreshness.WRITER_ATTRIBUTE_PREFIX + check.getInput().getName(), storeName);
+            }
+        }
+
+        private boolean isMaterializing() {
+            return caller != null && caller.getBinding().findMaterializedStore() != null;
         }
 
         @Override

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class TableFreshness {
     public static final String ATTRIBUTE_PREFIX = "table:";
 
+    /** The attribute names the table's store once another processor has put an entry there, which a reload would delete. */
+    public static final String WRITER_ATTRIBUTE_PREFIX = "table-writer:";
+
     /** Ends the reason of a halt at a gap of a materialized table. */
     public static final String RELOAD_ADVICE = "Run 'attest recover move-input' to load the table again";
 
