@@ -8,4 +8,6 @@
 
 **Test.** `RestoreSimulationTest.moveIsRefusedIfTheOnePaymentAfterTheBackupHasExpired`.
 
-**Open.** One payment that expired before anything read it still looks like a marker. It never had a result.
+**A payment that nothing has read** still looked like a marker. The export now looks at that offset while it exists, and records if it has no marker. A task reads a transaction's records only after its marker, so one cannot appear there later. `RestoreSimulationTest.moveIsRefusedIfOneUnreadPaymentHasExpired` shows it. It costs the export two lookups for each partition, and a fetch if the task lags.
+
+**Open.** If the offset has expired before the export, or the export is of 0.4.0, no evidence is left. A refusal would hit every idle partition of a transactional producer.

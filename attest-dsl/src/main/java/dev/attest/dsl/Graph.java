@@ -194,7 +194,11 @@ final class Graph {
     /** Returns whether the job places some keys of {@code stream} by murmur2, and a producer places others, so far as it is declared. */
     boolean hasTwoHashes(Shape<?, ?> stream) {
         return !stream.has(Shape.Trait.STAGED)
-                && stream.sources().stream().map(this::isHashedOutput).distinct().count() > 1;
+                && stream.sources().stream()
+                                .map(this::isHashedOutput)
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     private boolean isHashedOutput(Topic<?, ?> topic) {

@@ -153,7 +153,11 @@ public final class KStream<K, V> {
         other.step.addSuccessor(merged, merged::openSuccessors);
         Shape<K, V> mergedShape = shape.merge(other.shape);
         return new KStream<>(
-                graph, merged, graph.hasTwoHashes(mergedShape) ? mergedShape.without(Shape.Trait.PARTITIONED) : mergedShape, lateTopic == null ? other.lateTopic : lateTopic, null);
+                graph,
+                merged,
+                graph.hasTwoHashes(mergedShape) ? mergedShape.without(Shape.Trait.PARTITIONED) : mergedShape,
+                lateTopic == null ? other.lateTopic : lateTopic,
+                null);
     }
 
     /** Calls {@code action} at least once for each record, and passes the record on. */

@@ -1,11 +1,11 @@
 package dev.attest.dsl;
 
-import java.util.stream.Stream;
-import java.util.List;
 import dev.attest.api.Topic;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +39,9 @@ record Shape<K, V>(
     static final Set<Trait> ALL_TRAITS = Set.of(Trait.values());
 
     static <K, V> Shape<K, V> of(Topic<K, V> topic, LongSupplier extraDelayMs) {
-        Shape<K, V> shape =
-                new Shape<>(topic.keySerde(), topic.valueSerde(), ALL_TRAITS, 0, extraDelayMs, List.of(topic)).without(Trait.STAGED);
+        Shape<K, V> shape = new Shape<>(
+                        topic.keySerde(), topic.valueSerde(), ALL_TRAITS, 0, extraDelayMs, List.of(topic))
+                .without(Trait.STAGED);
         return topic.hasAnyPartitionCount() ? shape.without(Trait.PARTITIONED) : shape;
     }
 
@@ -92,7 +93,9 @@ record Shape<K, V>(
                         traits.stream().filter(other::has).collect(Collectors.toSet()),
                         Math.max(delayMs, other.delayMs),
                         combineExtraDelays(other),
- Stream.concat(sources.stream(), other.sources.stream()).distinct().toList())
+                        Stream.concat(sources.stream(), other.sources.stream())
+                                .distinct()
+                                .toList())
                 .without(Trait.ONE_OPERATOR);
         return has(Trait.STAGED) == other.has(Trait.STAGED) ? merged : merged.without(Trait.PARTITIONED);
     }

@@ -72,7 +72,7 @@ final class StreamJoin<K, V, W, R> {
                 Shape.ALL_TRAITS,
                 storedDelayMs,
                 () -> delayMs - storedDelayMs + extraDelayMs.getAsLong(),
- left.stream().getShape().sources());
+                left.stream().getShape().sources());
         shape = left.stream().getShape().has(Shape.Trait.STAGED)
                         || right.stream().getShape().has(Shape.Trait.STAGED)
                 ? staged

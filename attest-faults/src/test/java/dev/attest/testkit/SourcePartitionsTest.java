@@ -1,10 +1,10 @@
 package dev.attest.testkit;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.InputRecord;
 import dev.attest.api.Partitioner;
@@ -113,7 +113,9 @@ class SourcePartitionsTest {
     @Test
     void mergeWithATopicThatALaterStepWritesIsRefused() {
         Topic<String, String> middle = SimulatedJob.createTopic("middle");
-        builder.stream(SimulatedJob.createTopic("other")).merge(builder.stream(middle)).count("counts");
+        builder.stream(SimulatedJob.createTopic("other"))
+                .merge(builder.stream(middle))
+                .count("counts");
         builder.stream(INPUT).to(middle);
 
         assertThatThrownBy(builder::build).hasMessageContainingAll("count(counts)", "repartition()");

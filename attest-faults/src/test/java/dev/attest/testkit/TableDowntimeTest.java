@@ -88,7 +88,8 @@ class TableDowntimeTest {
                         .apply(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT)))
                 .hasMessageContaining("another processor has written to store 'table'");
 
-        ResultPolicy policy = new ResultPolicy(/* mayRepeat= */ false, /* maySkip= */ true, /* isMatchConfirmed= */ false);
+        ResultPolicy policy =
+                new ResultPolicy(/* mayRepeat= */ false, /* maySkip= */ true, /* isMatchConfirmed= */ false);
         createRecovery(job).apply(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, policy));
         createRecovery(job).apply(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
         job.settle();

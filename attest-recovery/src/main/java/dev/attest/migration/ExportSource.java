@@ -8,6 +8,7 @@ import dev.attest.execution.PartialErasures;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.TaskOrigin;
 import dev.attest.log.InputNames;
+import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.payments.ImportLedger;
 import dev.attest.payments.InputFormats;
@@ -91,7 +92,8 @@ final class ExportSource {
                 RetiredInput.findInProperties(ledger.properties())
                         .map(retired -> retired.withReportedOffsets(ImportHistory.readHistory(cluster, applicationId))
                                 .encodeText())
-                        .orElse(""));
+                        .orElse(""),
+                /* lacksMarker= */ false);
     }
 
     long getImportOffset(InputProgress progress) {
@@ -167,19 +169,31 @@ final class ExportSource {
         for (TopicPartition source : InputNames.listPartitions(input, partition, progress)) {
             InputPosition position =
                     Objects.requireNonNull(progress.positions().get(InputNames.formatName(source, partition)));
-            String fingerprint = currentTopics
+            Optional<TopicView> view = currentTopics
                     .computeIfAbsent(input, cluster::findTopic)
-                    .filter(topic -> topic.id().toString().equals(topicId))
-                    .map(topic -> InputFingerprint.computeFingerprint(topic, source.partition(), position))
+                    .filter(topic -> topic.id().toString().equals(topicId));
+            String fingerprint = view.map(
+                            topic -> InputFingerprint.computeFingerprint(topic, source.partition(), position))
                     .orElse(InputFingerprint.UNKNOWN);
-            TaskContent content = contentByFingerprint.apply(fingerprint);
+            TaskContent own = contentByFingerprint.apply(fingerprint);
+            TaskContent content = rows.isEmpty() ? own : own.forAddedPartition(fingerprint);
+            boolean lacksMarker = view.filter(topic -> lacksMarker(topic, source.partition(), position.offset()))
+                    .isPresent();
             rows.add(new SnapshotPosition(
                     source.partition(),
                     Math.max(0, position.offset()),
                     progress.streamTimeMs(),
                     topicId,
-                    rows.isEmpty() ? content : content.forAddedPartition(fingerprint)));
+                    content.withNotes(content.notes().withLacksMarker(lacksMarker))));
         }
         return rows;
+    }
+
+    /** A task reads a transaction's records only after its marker, so a marker that is written later follows another record. */
+    private static boolean lacksMarker(TopicView topic, int partition, long offset) {
+        OffsetRange stable = topic.fetchRange(partition);
+        return offset >= stable.start()
+                && (offset == stable.end()
+                        || (offset < stable.end() && topic.hasRecord(partition, offset, offset + 1)));
     }
 }

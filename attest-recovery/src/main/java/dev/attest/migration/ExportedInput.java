@@ -154,6 +154,7 @@ final class ExportedInput {
     /** A task need not pass the marker after its last payment. A deleted record was none if it has changed the task's state. */
     private boolean mayBeMarker(TopicPartition source, long offset) {
         return offset > 0
+                && sourceTasks.stream().noneMatch(task -> task.partition() == source.partition() && task.lacksMarker())
                 && listPossibleSources().stream().noneMatch(id -> {
                     List<InputProgress> commits = applications.getProgress(id);
                     if (commits.isEmpty()) {

@@ -46,6 +46,7 @@ final class RestoreState {
      *
      * @param windowSeconds 0 if the backup does not state it
      * @param origin equal for all tasks of one application, or empty if it is unknown
+     * @param lacksMarker see {@link ExportNotes#lacksMarker}
      */
     record SourceTask(
             int partition,
@@ -57,7 +58,8 @@ final class RestoreState {
             long importOffset,
             String inputFingerprint,
             long windowSeconds,
-            String origin) {
+            String origin,
+            boolean lacksMarker) {
         static SourceTask parseValue(String value) {
             String[] parts = value.split(",", -1);
             return new SourceTask(
@@ -70,7 +72,8 @@ final class RestoreState {
                     parts.length > 6 ? Long.parseLong(parts[6]) : 0,
                     parts.length > 7 ? parts[7] : InputFingerprint.UNKNOWN,
                     parts.length > 8 ? Long.parseLong(parts[8]) : 0,
-                    parts.length > 9 ? parts[9] : "");
+                    parts.length > 9 ? parts[9] : "",
+                    parts.length > 10 && Boolean.parseBoolean(parts[10]));
         }
     }
 
@@ -92,7 +95,7 @@ final class RestoreState {
                 position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","
                         + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum() + ","
                         + content.importOffset() + "," + content.inputFingerprint() + "," + content.windowSeconds()
-                        + "," + origin);
+                        + "," + origin + (content.notes().lacksMarker() ? ",true" : ""));
         if (!content.notes().importTopicId().isEmpty()) {
             addProperty(
                     IMPORT_TOPIC_PREFIX + content.notes().importTopicId(),

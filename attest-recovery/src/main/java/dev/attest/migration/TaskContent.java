@@ -91,7 +91,22 @@ record TaskContent(
                 "",
                 importOffset,
                 fingerprint,
-                new ExportNotes(notes.acceptsUnusualJson(), notes.importTopicId(), ""));
+                new ExportNotes(notes.acceptsUnusualJson(), notes.importTopicId(), "", false));
+    }
+
+    TaskContent withNotes(ExportNotes value) {
+        return new TaskContent(
+                applicationId,
+                partitionCount,
+                windowSeconds,
+                output,
+                idCount,
+                idsChecksum,
+                totalCount,
+                totalsChecksum,
+                importOffset,
+                inputFingerprint,
+                value);
     }
 
     Stream<Object> streamValues() {

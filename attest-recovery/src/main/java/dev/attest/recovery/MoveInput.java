@@ -199,7 +199,8 @@ public final class MoveInput {
                     Loss.Kind.INCOMPLETE_STATE,
                     log.getTask(table),
                     policy.maySkip(),
-                    "another processor has written to store '" + store + "', and the reload deletes each entry whose key " + table
+                    "another processor has written to store '" + store
+                            + "', and the reload deletes each entry whose key " + table
                             + " lacks. Pass --skip-results to continue without those entries");
         }
     }

@@ -121,9 +121,10 @@ public final class ApplicationProgram implements Program {
         return topics.inputs().stream()
                 .filter(topic -> progress.attributes().containsKey(OtherHashEvidence.ATTRIBUTE_PREFIX + topic)
                         || Stream.of(ResizeGate.ATTRIBUTE_PREFIX + topic, StatePartitionCheck.ATTRIBUTE_NAME)
-                        .flatMap(name -> Stream.ofNullable(progress.attributes().get(name)))
-                        .anyMatch(evidence -> !PartitionerEvidence.parseCandidateNames(evidence)
-                                .contains(Partitioner.MURMUR2.name())))
+                                .flatMap(name ->
+                                        Stream.ofNullable(progress.attributes().get(name)))
+                                .anyMatch(evidence -> !PartitionerEvidence.parseCandidateNames(evidence)
+                                        .contains(Partitioner.MURMUR2.name())))
                 .toList();
     }
 

@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import java.util.Map;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.log.InputGaps;
 import dev.attest.store.InputProgress;
@@ -8,6 +7,7 @@ import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,8 @@ final class GapChecks implements AccessScope.StoreListener {
                 customChecks.add(check);
                 scope.getAccess().setStoreListener(this);
             } else {
-                scope.getStores().addFilter(StoreLayout.getName(store), rows -> new CheckedRows(rows, check, store.name()));
+                scope.getStores()
+                        .addFilter(StoreLayout.getName(store), rows -> new CheckedRows(rows, check, store.name()));
             }
         }
     }
@@ -167,7 +168,10 @@ final class GapChecks implements AccessScope.StoreListener {
             recordWrite(key);
             if (!hasOtherWriter && !isMaterializing()) {
                 hasOtherWriter = true;
-                writerAttributes.put(TableFreshness.WRITER_ATTRIBUTE_PREFIX + check.getInput().getName(), storeName);
+                writerAttributes.put(
+                        TableFreshness.WRITER_ATTRIBUTE_PREFIX
+                                + check.getInput().getName(),
+                        storeName);
             }
         }
 

@@ -127,7 +127,14 @@ final class TaskExecution implements Execution {
             queue.setPlannedReplay(new PlannedReplay(queue, application, definitions, context));
             scope.addHandover(queue);
             var checks = new InputChecks(
-                    application, binding, scope.getInputLayout(), queue, resizeGate, otherHash, scope.getTime(), context);
+                    application,
+                    binding,
+                    scope.getInputLayout(),
+                    queue,
+                    resizeGate,
+                    otherHash,
+                    scope.getTime(),
+                    context);
             InputRunner<?, ?> runner = first == null
                     ? new InputRunner<>(binding, queue, checks, scope, deadLetters)
                     : first.createAddedRunner(queue, checks);

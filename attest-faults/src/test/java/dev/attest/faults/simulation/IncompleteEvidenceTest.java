@@ -10,7 +10,6 @@ import dev.attest.control.ControlWriter;
 import dev.attest.control.HaltNote;
 import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.BatchHeader;
 import dev.attest.plan.AcceptanceRequiredException;
@@ -352,7 +351,9 @@ class IncompleteEvidenceTest extends PlanTestBase {
         publishHaltForLostCommits();
 
         assertThat(acceptEveryPlan(Recovery::resumeTasks)).isEmpty();
-        assertThat(processPayment("next", 100)).as("results after a replay with another amount").isEmpty();
+        assertThat(processPayment("next", 100))
+                .as("results after a replay with another amount")
+                .isEmpty();
 
         assertThat(acceptEveryPlan(Recovery::resumeTasks)).isNotEmpty();
     }

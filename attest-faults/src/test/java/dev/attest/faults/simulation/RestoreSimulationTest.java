@@ -378,6 +378,19 @@ class RestoreSimulationTest {
 
     @Test
     @KnownBug("Expecting code to raise a throwable")
+    void moveIsRefusedIfOneUnreadPaymentHasExpiredBeforeTheExport() {
+        old = fixture.new Job("old", "input", "output", 1, false);
+        sendPayment("first", 100, START_MS);
+        assertThat(fixture.readResults("output", 1)).hasSize(1);
+        old.killWorker();
+        sendPayment("second", 10, START_MS);
+        deleteRecords("input");
+        backup = old.exportState();
+
+        assertRefusal(() -> moveToInput("moved", "second-input"), "followed by deleted records");
+    }
+
+    @Test
     void moveIsRefusedIfOneUnreadPaymentHasExpired() {
         exportFirstPayment();
         old.killWorker();
