@@ -14,7 +14,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Creates one writer's {@link OutputIndex} records. They are sent together with the outputs, whose offsets are not known yet, so
- * they name those of the writer's previous records. Where that proves wrong or distant, a correction precedes the commit.
+ * they name those of the writer's previous records, or an acknowledged end. Where that proves wrong or distant, a correction precedes the commit.
  */
 public final class OutputIndexer {
     private final long maxDistance;
@@ -27,6 +27,12 @@ public final class OutputIndexer {
 
     /** Returns the indexes of a transaction whose outputs are those of {@code tasks}, in that order. */
     public List<ProducerRecord<byte[], byte[]>> createIndexes(List<TaskOutputs> tasks, int coordinatorEpoch) {
+        // An acknowledged end spares the correction, and so a replication, in the first write to a partition.
+        tasks.forEach(task -> task.minOffsets().forEach((partition, minOffset) -> {
+            if (minOffset - searchOffsets.getOrDefault(partition, 0L) > maxDistance) {
+                searchOffsets.put(partition, minOffset);
+            }
+        }));
         return createRecords(tasks, coordinatorEpoch, task -> true);
     }
 

@@ -46,6 +46,20 @@ class OutputIndexTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"5000, false", "5100, false", "5101, true"})
+    void firstWriteIsSearchedFromTheAcknowledgedEnd(long firstOffset, boolean isCorrected) {
+        List<TaskOutputs> tasks =
+                List.of(new TaskOutputs(CHANGELOG, Map.of(OUTPUT, 2), List.of(), null, Map.of(OUTPUT, 5_000L)));
+
+        byte[] index = indexer.createIndexes(tasks, 0).get(0).value();
+
+        assertThat(OutputIndex.decodeRecord(CHANGELOG, KEY, index))
+                .isEqualTo(new OutputIndex(0, List.of(), List.of(new OutputIndex.Range(OUTPUT, 5_000, 0, 2))));
+        assertThat(indexer.createCorrections(tasks, 0, Map.of(OUTPUT, firstOffset)))
+                .hasSize(isCorrected ? 1 : 0);
+    }
+
+    @ParameterizedTest
     @CsvSource({"999, true", "1000, false", "1100, false", "1101, true"})
     void searchOffsetThatIsTooHighOrDistantIsCorrected(long firstOffset, boolean isCorrected) {
         List<TaskOutputs> tasks = List.of(new TaskOutputs(CHANGELOG, Map.of(OUTPUT, 2), List.of(), null));

@@ -90,19 +90,24 @@ final class BatchIndex {
     }
 
     /** Like {@link #readRange}, but ends at the confirmed end of a partition that has lost its records below {@code end}. */
-    CompletableFuture<Void> readRetainedRange(long start, long end) {
-        return readUntil(start, (position, highWatermark) -> position >= Math.min(end, highWatermark))
+    CompletableFuture<Void> readRetainedRange(long start, long end, int firstPageBytes) {
+        return readUntil(start, firstPageBytes, (position, highWatermark) -> position >= Math.min(end, highWatermark))
                 .thenCompose(done -> findReadEnd(start) >= end ? completedFuture(end) : reader.findEndOffset(partition))
                 .thenCompose(confirmedEnd -> readRange(start, Math.min(end, confirmedEnd)));
     }
 
     private CompletableFuture<Void> readUntil(long start, BiPredicate<Long, Long> isDone) {
+        return readUntil(start, EvidenceReader.MIN_PAGE_BYTES, isDone);
+    }
+
+    private CompletableFuture<Void> readUntil(long start, int firstPageBytes, BiPredicate<Long, Long> isDone) {
         LongUnaryOperator selectNextOffset =
                 highWatermark -> isDone.test(findReadEnd(start), highWatermark) ? -1 : findReadEnd(start);
-        return reader.scanPages(partition, selectNextOffset.applyAsLong(Long.MAX_VALUE), (offset, page) -> {
-            addPage(offset, page);
-            return selectNextOffset.applyAsLong(page.highWatermark());
-        });
+        return reader.scanPages(
+                partition, selectNextOffset.applyAsLong(Long.MAX_VALUE), firstPageBytes, (offset, page) -> {
+                    addPage(offset, page);
+                    return selectNextOffset.applyAsLong(page.highWatermark());
+                });
     }
 
     /** Returns the first unread offset from {@code offset} on. */

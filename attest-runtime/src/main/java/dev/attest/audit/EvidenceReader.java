@@ -28,7 +28,11 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class EvidenceReader {
     private static final long IDLE_DELAY_MS = 10;
-    private static final int MIN_PAGE_BYTES = 16 << 10;
+    static final int MIN_PAGE_BYTES = 16 << 10;
+
+    /** For a scan up to the end of a partition, which discards nothing of a page. */
+    static final int TAIL_PAGE_BYTES = 256 << 10;
+
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     private record Wait(BooleanSupplier condition, CompletableFuture<Void> result) {}
@@ -170,8 +174,13 @@ public final class EvidenceReader {
 
     /** Reads growing pages from {@code startOffset} on. At the end of the partition it waits for more. */
     CompletableFuture<Void> scanPages(TopicPartition partition, long startOffset, PageVisitor visitor) {
+        return scanPages(partition, startOffset, MIN_PAGE_BYTES, visitor);
+    }
+
+    CompletableFuture<Void> scanPages(
+            TopicPartition partition, long startOffset, int firstPageBytes, PageVisitor visitor) {
         AtomicLong position = new AtomicLong(startOffset);
-        AtomicInteger pageBytes = new AtomicInteger(MIN_PAGE_BYTES);
+        AtomicInteger pageBytes = new AtomicInteger(firstPageBytes);
         return repeatWhile(() -> {
             long offset = position.get();
             if (offset < 0) {

@@ -89,25 +89,31 @@ record OrphanResultSearch(OrphanScope scope, NamedResultSearch named, TopicParti
             BiConsumer<BatchPage, BatchHeader> listener,
             Consumer<Trace> consumer) {
         Map<Long, List<BatchHeader>> undecided = new LinkedHashMap<>();
-        return reader.scanPages(partition, range.start() < range.end() ? range.start() : -1, (offset, page) -> {
-                    for (BatchHeader batch : page.batches()) {
-                        List<BatchHeader> decided = batch.isMarker() ? undecided.remove(batch.producerId()) : null;
-                        if (decided != null) {
-                            // After a lost marker, the next one decides two transactions.
-                            decided.stream()
-                                    .collect(Collectors.groupingBy(
-                                            BatchHeader::producerEpoch, TreeMap::new, Collectors.toList()))
-                                    .values()
-                                    .forEach(batches -> consumer.accept(new Trace(batches, batch, -1)));
-                        } else if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL && batch.baseOffset() < range.end()) {
-                            listener.accept(page, batch);
-                            undecided
-                                    .computeIfAbsent(batch.producerId(), id -> new ArrayList<>())
-                                    .add(batch);
-                        }
-                    }
-                    return page.nextOffset() < range.end() ? page.nextOffset() : -1;
-                })
+        return reader.scanPages(
+                        partition,
+                        range.start() < range.end() ? range.start() : -1,
+                        EvidenceReader.TAIL_PAGE_BYTES,
+                        (offset, page) -> {
+                            for (BatchHeader batch : page.batches()) {
+                                List<BatchHeader> decided =
+                                        batch.isMarker() ? undecided.remove(batch.producerId()) : null;
+                                if (decided != null) {
+                                    // After a lost marker, the next one decides two transactions.
+                                    decided.stream()
+                                            .collect(Collectors.groupingBy(
+                                                    BatchHeader::producerEpoch, TreeMap::new, Collectors.toList()))
+                                            .values()
+                                            .forEach(batches -> consumer.accept(new Trace(batches, batch, -1)));
+                                } else if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL
+                                        && batch.baseOffset() < range.end()) {
+                                    listener.accept(page, batch);
+                                    undecided
+                                            .computeIfAbsent(batch.producerId(), id -> new ArrayList<>())
+                                            .add(batch);
+                                }
+                            }
+                            return page.nextOffset() < range.end() ? page.nextOffset() : -1;
+                        })
                 .thenRun(() -> undecided.values().forEach(batches -> consumer.accept(new Trace(batches, null, -1))));
     }
 }

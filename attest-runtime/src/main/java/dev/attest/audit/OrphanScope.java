@@ -49,22 +49,24 @@ public record OrphanScope(
             @Nullable DeadLetterOrigin deadLetters) {
         long commitOffset = last == null ? 0 : last.offset();
         long nowMs = history.reader.getNowMs();
-        return history.reader
-                .sendRequest(
+        // A later election loses no commit unless it loses the barrier too, which the first commit's GapCheck finds.
+        CompletableFuture<Integer> leaderEpoch = history.endEpoch >= 0
+                ? completedFuture(history.endEpoch)
+                : history.reader.sendRequest(
                         "find the leader epoch of " + history.changelog,
-                        log -> monitor.findLeaderEpoch(history.changelog, nowMs))
-                .thenCombine(
-                        history.listAuditedEpochs(commitOffset),
-                        (epoch, stated) -> new OrphanScope(
-                                history,
-                                control,
-                                description,
-                                monitor,
-                                commitOffset,
-                                inputs,
-                                deadLetters,
-                                epoch,
-                                stated.stream().anyMatch(epochs -> epochs.changelogEpoch() == epoch)));
+                        log -> monitor.findLeaderEpoch(history.changelog, nowMs));
+        return leaderEpoch.thenCombine(
+                history.listAuditedEpochs(commitOffset),
+                (epoch, stated) -> new OrphanScope(
+                        history,
+                        control,
+                        description,
+                        monitor,
+                        commitOffset,
+                        inputs,
+                        deadLetters,
+                        epoch,
+                        stated.stream().anyMatch(epochs -> epochs.changelogEpoch() == epoch)));
     }
 
     /** Returns whether the changelog can have lost commits. */

@@ -15,6 +15,13 @@ public record OutputTopics(List<String> exclusive, List<String> shared) {
     /** For a caller that does not know the application. */
     public static final OutputTopics UNKNOWN = new OutputTopics(List.of(), List.of());
 
+    /** Starts the lookup of the leader epochs that the audit of an acquisition of {@code task} compares. */
+    public void prefetchEpochs(PartitionMonitor monitor, LogDescription description, int task, long minRequestMs) {
+        for (PartitionRange range : listWritablePartitions(description, task)) {
+            var unused = monitor.findLeaderEpochs(range, minRequestMs);
+        }
+    }
+
     /** Returns the partitions that {@code task} can write, in the topics of {@code description}. */
     List<PartitionRange> listWritablePartitions(LogDescription description, int task) {
         List<PartitionRange> ranges = new ArrayList<>();

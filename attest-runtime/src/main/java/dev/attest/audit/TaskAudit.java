@@ -175,7 +175,7 @@ public final class TaskAudit {
         var tail = history.readTransactions(commitOffset);
         // On slow brokers, a late answer would start an audit that needs several further lookups.
         acquisitionAllowanceMs = Math.min(scheduling.getNowMs() - claimMs, MAX_ALLOWANCE_MS);
-        round = fetchEpochs(claimMs, acquisitionAllowanceMs)
+        round = fetchEpochs(Math.max(claimMs, scheduling.getNowMs() - TICK_MS), acquisitionAllowanceMs)
                 .thenCombine(
                         stated,
                         (isKnown, candidates) -> isKnown

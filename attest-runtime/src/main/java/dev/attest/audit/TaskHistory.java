@@ -40,6 +40,10 @@ public final class TaskHistory {
     final TopicPartition changelog;
     final UUID changelogId;
     final long endOffset;
+
+    /** The leader epoch of the record at {@link #endOffset}, or -1 if unknown. */
+    final int endEpoch;
+
     final BatchIndex batches;
     private final Map<TransactionId, LoggedTransaction> transactionsById = new HashMap<>();
     private final NavigableMap<Long, LoggedTransaction> transactions = new TreeMap<>();
@@ -50,6 +54,13 @@ public final class TaskHistory {
     private CompletableFuture<Void> extension = completedFuture(null);
 
     public TaskHistory(EvidenceReader reader, TopicPartition changelog, UUID changelogId, long endOffset) {
+        this(reader, changelog, changelogId, endOffset, /* endEpoch= */ -1);
+    }
+
+    /** Creates the history below a barrier at {@code endOffset}, which was appended in the leader epoch {@code endEpoch}. */
+    public TaskHistory(
+            EvidenceReader reader, TopicPartition changelog, UUID changelogId, long endOffset, int endEpoch) {
+        this.endEpoch = endEpoch;
         this.reader = reader;
         this.changelog = changelog;
         this.changelogId = changelogId;
@@ -100,7 +111,12 @@ public final class TaskHistory {
                 }
                 long span = Math.min(MAX_SPAN, Math.max(MIN_SPAN, 3 * (endOffset - startOffset)));
                 long start = targetOffset >= 0 ? targetOffset : Math.max(0, startOffset - span);
-                extension = batches.readRetainedRange(start, startOffset)
+                extension = batches.readRetainedRange(
+                                start,
+                                startOffset,
+                                startOffset == endOffset
+                                        ? EvidenceReader.TAIL_PAGE_BYTES
+                                        : EvidenceReader.MIN_PAGE_BYTES)
                         .thenRun(() -> startOffset = batches.hasGapAfter(start) ? 0 : start);
             }
             return extension.thenApply(done -> true);

@@ -32,6 +32,7 @@ public final class CommitReader implements AutoCloseable {
     private long undecodedOffset = -1;
     private @Nullable Barrier barrier;
     private boolean hasPassedBarrier;
+    private int barrierEpoch = -1;
     private boolean recyclesBatches;
     private CommitMemory.@Nullable Reservation reservation;
     private boolean keepsReservation;
@@ -96,6 +97,11 @@ public final class CommitReader implements AutoCloseable {
 
     public boolean hasPassed(Barrier expected) {
         return hasPassedBarrier && expected.equals(barrier);
+    }
+
+    /** Returns the leader epoch in which the passed barrier was appended, or -1 if its batch has none. */
+    public int getBarrierEpoch() {
+        return barrierEpoch;
     }
 
     /** Returns the offset after the last record read. */
@@ -225,7 +231,10 @@ public final class CommitReader implements AutoCloseable {
             if (records.getKeyLength(index) == Barrier.KEY_LENGTH) {
                 recentWriters.addBarrier(records.get(index));
             }
-            hasPassedBarrier |= barrier != null && barrier.matches(records.get(index));
+            if (barrier != null && barrier.matches(records.get(index))) {
+                hasPassedBarrier = true;
+                barrierEpoch = records.getLeaderEpoch(index);
+            }
             return null;
         }
         int start = records.getValueStart(index);

@@ -3,6 +3,7 @@ package dev.attest.commit;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -10,7 +11,7 @@ import java.util.Set;
  * just missed their transaction would find the spare producer in use.
  */
 final class Arrivals {
-    /** An acquisition takes about twice as long as a commit. One that takes this much longer is a rebuild. */
+    /** An acquisition takes about twice as long as a commit. One that began this much earlier than an arrived one is a rebuild. */
     private static final int TIMEOUT_IN_COMMIT_LATENCIES = 6;
 
     private static final long MAX_LATENCY_MS = 100;
@@ -18,13 +19,14 @@ final class Arrivals {
     private final Map<Integer, Long> acquisitionStartsMs = new HashMap<>();
     private final Set<Participant> tasks = new LinkedHashSet<>();
     private long firstArrivalMs;
+    private long lastFinishedStartMs;
 
     void startAcquisition(int partition, long nowMs) {
         acquisitionStartsMs.put(partition, nowMs);
     }
 
-    void finishAcquisition(int partition) {
-        acquisitionStartsMs.remove(partition);
+    void finishAcquisition(int partition, long nowMs) {
+        lastFinishedStartMs = Objects.requireNonNullElse(acquisitionStartsMs.remove(partition), nowMs);
     }
 
     void addTask(Participant task, long nowMs) {
@@ -40,10 +42,11 @@ final class Arrivals {
     /** Returns when the tasks stop waiting for other acquisitions. */
     long getDeadlineMs(long commitLatencyMs) {
         long latencyMs = Math.min(MAX_LATENCY_MS, commitLatencyMs);
-        long deadlineMs = Long.MIN_VALUE;
         for (long startMs : acquisitionStartsMs.values()) {
-            deadlineMs = Math.max(deadlineMs, startMs + TIMEOUT_IN_COMMIT_LATENCIES * latencyMs);
+            if (startMs + TIMEOUT_IN_COMMIT_LATENCIES * latencyMs > lastFinishedStartMs) {
+                return firstArrivalMs + latencyMs;
+            }
         }
-        return Math.min(deadlineMs, firstArrivalMs + latencyMs);
+        return Long.MIN_VALUE;
     }
 }

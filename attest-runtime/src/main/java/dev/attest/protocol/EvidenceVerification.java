@@ -121,6 +121,12 @@ public final class EvidenceVerification {
                 .filter(topic -> monitor.getPinnedPartitionCount(topic)
                         >= monitor.getChangelog().getPartitionCount())
                 .forEach(topic -> outputEndRequests.put(topic, requestEnd(topic)));
+        classifyOutputs()
+                .prefetchEpochs(
+                        partitionMonitor,
+                        monitor.getDescription(),
+                        changelog.partition().partition(),
+                        claimMs);
     }
 
     private Request<Long> requestEnd(String topic) {
@@ -168,7 +174,8 @@ public final class EvidenceVerification {
     private Checks startChecks(PassedBarrier barrier) {
         if (checks == null) {
             CommitPoint last = follower.getCopy().getLastCommit();
-            TaskHistory history = new TaskHistory(reader, changelog.partition(), changelogId, barrier.getOffset());
+            TaskHistory history = new TaskHistory(
+                    reader, changelog.partition(), changelogId, barrier.getOffset(), barrier.getLeaderEpoch());
             OutputTopics outputs = classifyOutputs();
             TaskAudit audit = new TaskAudit(
                     changelog,
@@ -363,7 +370,7 @@ public final class EvidenceVerification {
         return last != null && last.offset() > barrier.getOffset();
     }
 
-    /** Requires a copy that has passed its barrier. */
+    /** The result is final once the copy has passed its barrier. */
     OutputTopics classifyOutputs() {
         CommitPoint last = follower.getCopy().getLastCommit();
         InputProgress progress =

@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class PassedBarrier {
     private final ExclusiveClaim claim;
     private final long offset;
+    private final int leaderEpoch;
     private final Barrier barrier;
 
-    PassedBarrier(ExclusiveClaim claim, long offset, Barrier barrier) {
+    PassedBarrier(ExclusiveClaim claim, long offset, int leaderEpoch, Barrier barrier) {
+        this.leaderEpoch = leaderEpoch;
         this.barrier = barrier;
         this.claim = claim;
         this.offset = offset;
@@ -28,6 +30,11 @@ public final class PassedBarrier {
     /** Returns the barrier's offset in the changelog. */
     public long getOffset() {
         return offset;
+    }
+
+    /** Returns the changelog's leader epoch in which the barrier was appended, or -1. */
+    int getLeaderEpoch() {
+        return leaderEpoch;
     }
 
     GapCheck.Start getGapStart() {

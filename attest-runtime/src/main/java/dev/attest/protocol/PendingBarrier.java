@@ -43,6 +43,8 @@ public final class PendingBarrier {
 
     /** Returns the proof if {@code reader} has read this barrier, or null. */
     public @Nullable PassedBarrier checkPassed(CommitReader reader) {
-        return getOffset() >= 0 && reader.hasPassed(barrier) ? new PassedBarrier(claim, getOffset(), barrier) : null;
+        return getOffset() >= 0 && reader.hasPassed(barrier)
+                ? new PassedBarrier(claim, getOffset(), reader.getBarrierEpoch(), barrier)
+                : null;
     }
 }

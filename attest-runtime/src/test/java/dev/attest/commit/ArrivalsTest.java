@@ -55,6 +55,19 @@ class ArrivalsTest {
     }
 
     @Test
+    void tasksShareATransactionAfterASlowFence() {
+        startTransaction();
+        ArrivingTask first = new ArrivingTask(1);
+        ArrivingTask second = new ArrivingTask(2);
+        thread.runSteps(5 * INTERVAL_MS + 10);
+        first.catchUp();
+        thread.runSteps(20);
+        second.catchUp();
+        thread.runSteps(1);
+        assertThat(first.sealTimesMs).hasSize(1).isEqualTo(second.sealTimesMs);
+    }
+
+    @Test
     void rebuildDelaysNoArrivingTask() {
         thread.cycle.expectTask(2);
         startTransaction();

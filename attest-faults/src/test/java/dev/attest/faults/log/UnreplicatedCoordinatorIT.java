@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -47,6 +48,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Moves the transaction coordinator while broker 2, an in-sync replica of its log, cannot fetch. The new coordinator
@@ -213,14 +216,67 @@ class UnreplicatedCoordinatorIT {
     }
 
     @Test
-    void fenceCompletesALostCommitThatHasAMarker() {
+    void preparedFenceNeedsOneRoundTripBeforeItsAbort() {
+        prepareFence();
+        fixture.waitFor(fixture.commit(writer, "2"));
+        fixture.waitFor(writer.appendRecords(List.of(createRecord(fixture.getChangelog(0), "part"))));
+        List<ApiKeys> requests = recordLookups();
+        ProxyRule heldEpoch = proxied.proxy()
+                .addRule(
+                        ProxyRule.Action.HOLD_REQUEST,
+                        request -> isLookup(request) && request.apiKey() == ApiKeys.METADATA);
+        rules.add(heldEpoch);
+
+        CompletableFuture<Void> fence = log.fence(sessionId);
+        fixture.waitUntil(() -> requests.contains(ApiKeys.DESCRIBE_TRANSACTIONS));
+        heldEpoch.close();
+        fixture.waitFor(fence);
+
+        assertThat(requests)
+                .filteredOn(
+                        Set.of(ApiKeys.DESCRIBE_TRANSACTIONS, ApiKeys.DESCRIBE_PRODUCERS, ApiKeys.END_TXN)::contains)
+                .startsWith(ApiKeys.DESCRIBE_TRANSACTIONS, ApiKeys.END_TXN);
+    }
+
+    /** Returns once {@link #log} knows the coordinator's leader epoch. */
+    private void prepareFence() {
+        MetadataBarrier.waitForBrokers(admin);
+        List<ApiKeys> requests = recordLookups();
+        log.prepareTakeover(fixture.getChangelog(0), sessionId);
+        fixture.waitUntil(() -> requests.contains(ApiKeys.DESCRIBE_PRODUCERS));
+    }
+
+    private List<ApiKeys> recordLookups() {
+        List<ApiKeys> requests = new CopyOnWriteArrayList<>();
+        rules.add(proxied.proxy().addRule(ProxyRule.Action.HOLD_REQUEST, request -> {
+            if (isLookup(request)) {
+                requests.add(request.apiKey());
+            }
+            return false;
+        }));
+        return requests;
+    }
+
+    private static boolean isLookup(ProxyRule.Request request) {
+        return request.clientId().contains("-request-");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fenceCompletesALostCommitThatHasAMarker(boolean isPrepared) {
+        List<String> expected = isPrepared ? List.of("1", "later", "2") : List.of("1", "2");
+        if (isPrepared) {
+            prepareFence();
+            fixture.waitFor(fixture.commit(writer, "later"));
+            waitForState(TransactionState.COMPLETE_COMMIT);
+        }
         ProxyRule heldCommit = holdCommitRequest(() -> fixture.commit(writer, "2"));
         loseDecisionAfterChangelogMarker(heldCommit::close, writer::close);
 
         fixture.waitFor(log.fence(sessionId));
 
-        assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).containsExactly("1", "2");
-        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1", "2");
+        assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).isEqualTo(expected);
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).isEqualTo(expected);
     }
 
     @Test

@@ -58,7 +58,8 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
     private final RequestLoop.Policy policy;
     private final AtomicLong sendTimeMs = new AtomicLong(Long.MIN_VALUE);
     private volatile CompletableFuture<?> lastOrderedAppend = CompletableFuture.completedFuture(null);
-    private volatile boolean usesSecondConnection;
+    private long unorderedSendTimeMs = Long.MIN_VALUE;
+    private boolean usesSecondConnection;
 
     /** Uses the connections with {@code connectionIndex} and with the next index. */
     Appender(RequestLoop loop, String topic, int connectionIndex, ProducerQuota quota) {
@@ -86,15 +87,17 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
         return result;
     }
 
-    /** Joins the request that lingers, if any, and else avoids the connection with a request in flight. */
-    CompletableFuture<Long> appendUnordered(int partition, byte[] key, byte[] value) {
-        if (BrokerConnections.getNowMs() >= sendTimeMs.get()) {
+    /** Joins the unordered append that lingers, if any, and else avoids the connection with an unanswered append. */
+    synchronized CompletableFuture<Long> appendUnordered(int partition, byte[] key, byte[] value) {
+        if (BrokerConnections.getNowMs() >= unorderedSendTimeMs) {
             usesSecondConnection = !lastOrderedAppend.isDone();
         }
-        return usesSecondConnection
+        CompletableFuture<Long> offset = usesSecondConnection
                 ? send(getSecondPolicy(), partition, System.currentTimeMillis(), key, value)
                         .thenApply(AppendResult::offset)
                 : append(partition, key, value);
+        unorderedSendTimeMs = sendTimeMs.get();
+        return offset;
     }
 
     private RequestLoop.Policy getSecondPolicy() {

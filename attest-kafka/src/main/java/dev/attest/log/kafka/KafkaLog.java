@@ -291,7 +291,9 @@ public final class KafkaLog implements Log {
                 topics.getTransactionalId(producerId),
                 coordinator -> SessionFencer.fenceSession(
                         coordinator,
-                        session -> CommitMarkerSearch.findMarker(requests, session),
+                        session -> coordinator.hasBegunAfterElection(session)
+                                ? CompletableFuture.completedFuture(false)
+                                : CommitMarkerSearch.findMarker(requests, session),
                         requests.getDefaultPolicy().timeoutMs()));
     }
 

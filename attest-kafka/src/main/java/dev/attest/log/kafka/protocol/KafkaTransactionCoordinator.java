@@ -6,6 +6,9 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -14,6 +17,7 @@ import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeTransactionsRequest;
 import org.apache.kafka.common.requests.DescribeTransactionsResponse;
@@ -27,6 +31,29 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
     private static final RequestLoop.Policy PARTITION_POLICY =
             new RequestLoop.Policy(/* connectionIndex= */ 0, /* timeoutMs= */ 2_000, /* isRepeatable= */ true);
 
+    /** A connection has one request in flight, so the leader epoch has its own. */
+    private static final int EPOCH_CONNECTION_INDEX = 7;
+
+    /** One broker's time as the coordinator in one leader epoch of the transaction log. */
+    record Term(int brokerId, int leaderEpoch, Description firstDescription) {}
+
+    /** The descriptions of all IDs share one request for the leader epochs. Each input reads its response. */
+    private enum EpochRequest implements RequestType<ToLongFunction<AbstractResponse>, Long> {
+        INSTANCE;
+
+        @Override
+        public AbstractRequest.Builder<?> createRequest(
+                List<ToLongFunction<AbstractResponse>> readers, BrokerConnections connections) {
+            return ReplicationProbe.createEpochRequest();
+        }
+
+        @Override
+        public Function<ToLongFunction<AbstractResponse>, Long> readResponse(
+                List<ToLongFunction<AbstractResponse>> readers, AbstractResponse response) {
+            return reader -> reader.applyAsLong(response);
+        }
+    }
+
     private final RequestLoop loop;
     /** The description opens the connection: a session can commit, and change its epoch, during a handshake. */
     private final RequestLoop.Policy readPolicy;
@@ -36,11 +63,13 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
     private final int transactionTimeoutMs;
     private final InitProducerIdRequest.Builder probe;
     private final CountingRoute route;
+    private final AtomicReference<@Nullable Term> knownTerm;
 
-    /** {@code transactionTimeoutMs} is any value that the brokers accept. */
+    /** All operations on the ID share {@code knownTerm}. {@code transactionTimeoutMs} is any value that the brokers accept. */
     KafkaTransactionCoordinator(
             RequestLoop loop,
             Route coordinator,
+            AtomicReference<@Nullable Term> knownTerm,
             int connectionIndex,
             String transactionalId,
             int transactionTimeoutMs) {
@@ -50,28 +79,55 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
         readPolicy = loop.getDefaultPolicy().withConnection(connectionIndex);
         writePolicy = new RequestLoop.Policy(connectionIndex, readPolicy.timeoutMs(), /* isRepeatable= */ false);
         probe = ReplicationProbe.createRequest(transactionalId, transactionTimeoutMs);
-        route = new CountingRoute(coordinator);
+        this.knownTerm = knownTerm;
+        route = new CountingRoute(coordinator, knownTerm.get());
     }
 
+    /**
+     * The description counts if the broker's leader epoch is one that it has reported before the call. Otherwise the description can
+     * precede an election, and is repeated. So only the first one of an ID takes two round trips.
+     */
     @Override
     public CompletableFuture<Description> describeTransaction() {
-        // The epoch must be the earlier answer of the same broker. On one connection it normally is, at no further
-        // round trip.
+        long initialCount = getInterruptionCount();
         CompletableFuture<Long> countAtEpoch = loop.call(
                 route,
-                readPolicy,
-                ReplicationProbe.createEpochRequest(),
+                readPolicy.withConnection(EPOCH_CONNECTION_INDEX),
+                EpochRequest.INSTANCE,
                 response -> route.recordEpoch(ReplicationProbe.readEpoch(response, transactionalId)));
         return requestDescription()
-                .thenCompose(description -> countAtEpoch.getNow(-1L) == getInterruptionCount()
+                .thenCombine(countAtEpoch, (description, count) -> description)
+                .thenCompose(description -> initialCount == getInterruptionCount()
                         ? CompletableFuture.completedFuture(description)
-                        : countAtEpoch.thenCompose(count -> requestDescription().thenApply(repeated -> {
-                            if (count != getInterruptionCount()) {
+                        : requestDescription().thenApply(repeated -> {
+                            if (countAtEpoch.join() != getInterruptionCount()) {
                                 throw new NotCoordinatorException(
                                         "the transaction coordinator changed during a description");
                             }
                             return repeated;
-                        })));
+                        }))
+                .thenApply(this::recordTerm);
+    }
+
+    private Description recordTerm(Description description) {
+        Term term = knownTerm.get();
+        OptionalInt epoch = route.lastEpoch;
+        if (epoch.isPresent() && (term == null || !route.isInTerm(term))) {
+            knownTerm.set(new Term(route.lastBrokerId, epoch.getAsInt(), description));
+        }
+        return description;
+    }
+
+    /**
+     * Returns whether the transaction of {@code latest}, the result of the latest description, is known to have begun after its
+     * coordinator's election. No earlier coordinator has then written a marker for it.
+     */
+    public boolean hasBegunAfterElection(Description latest) {
+        Term term = knownTerm.get();
+        return term != null
+                && route.isInTerm(term)
+                && term.firstDescription().producerId() == latest.producerId()
+                && term.firstDescription().epoch() < latest.epoch();
     }
 
     @Override
@@ -188,11 +244,17 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
     private static final class CountingRoute implements Route {
         final AtomicLong interruptionCount = new AtomicLong();
         private final Route delegate;
-        private int lastBrokerId = -1;
-        volatile OptionalInt lastEpoch = OptionalInt.empty();
+        volatile int lastBrokerId;
+        volatile OptionalInt lastEpoch;
 
-        CountingRoute(Route delegate) {
+        CountingRoute(Route delegate, @Nullable Term term) {
             this.delegate = delegate;
+            lastBrokerId = term == null ? -1 : term.brokerId();
+            lastEpoch = term == null ? OptionalInt.empty() : OptionalInt.of(term.leaderEpoch());
+        }
+
+        boolean isInTerm(Term term) {
+            return lastBrokerId == term.brokerId() && lastEpoch.equals(OptionalInt.of(term.leaderEpoch()));
         }
 
         /** Returns the interruption count, including a change of the epoch. */
@@ -207,6 +269,7 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
             Node broker = delegate.findBroker(connections);
             if (broker != null && broker.id() != lastBrokerId) {
                 lastBrokerId = broker.id();
+                lastEpoch = OptionalInt.empty();
                 interruptionCount.incrementAndGet();
             }
             return broker;
