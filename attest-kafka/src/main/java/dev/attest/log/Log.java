@@ -1,10 +1,12 @@
 package dev.attest.log;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -82,6 +84,16 @@ public interface Log extends AutoCloseable {
         return false;
     }
 
+    /** Returns the status of each broker that this process has used, by ID. It sends no request. */
+    default SortedMap<Integer, BrokerStatus> getBrokerStatuses() {
+        return Collections.emptySortedMap();
+    }
+
+    /** Sends the broker one small request. Gives true once it answers, and false if it is not in the cluster. */
+    default CompletableFuture<Boolean> probeBroker(int brokerId) {
+        return CompletableFuture.completedFuture(false);
+    }
+
     /** Returns the log start offset and the high watermark, never those of a deposed leader. Concurrent calls are batched. */
     CompletableFuture<OffsetRange> getOffsets(TopicPartition partition);
 
@@ -140,11 +152,6 @@ public interface Log extends AutoCloseable {
 
     /** Like {@link #hasMorePartitions}, with one small request to any broker, whose metadata can lag. */
     CompletableFuture<Boolean> describesMorePartitions(String topic, int partitionCount);
-
-    /** Returns, by the ID of each broker that {@link #hasMorePartitions} can need, a request that succeeds if it answers. */
-    default CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> createBrokerProbes() {
-        return CompletableFuture.completedFuture(Map.of());
-    }
 
     /** Returns a message for each broker or topic setting that would break a promise, naming the setting. */
     CompletableFuture<List<String>> findUnsafeSettings();

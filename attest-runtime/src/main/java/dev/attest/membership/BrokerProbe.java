@@ -1,148 +1,156 @@
 package dev.attest.membership;
 
-import dev.attest.log.LogDescription;
+import dev.attest.log.BrokerStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out which brokers this worker reaches, by asking each for the offsets of a partition that it leads, if any. It runs only
- * during a stall, and until every broker answers again. Comparing the findings of two workers tells a fault between one
- * worker and a broker, which a move cures, from a fault of the broker, which no move cures.
+ * Finds out whether this worker reaches a broker. Comparing the findings of two workers tells a fault between one worker and
+ * a broker, which a move cures, from a fault of the broker, which no move cures.
+ *
+ * <p>A worker probes only the brokers for which its own requests wait, until they answer, and one other for comparison. A
+ * witness also probes the brokers that the coordinator names. See {@code journal/probe-volume.md}.
  */
 final class BrokerProbe {
     private static final Logger LOGGER = LoggerFactory.getLogger(BrokerProbe.class);
 
-    /** The requests per timeout of a witness. Any other worker sends one, because a broker failure stalls them all. */
+    /** The requests per timeout of a witness, whose answers count for half a timeout. */
     private static final int WITNESS_REQUEST_COUNT = 6;
 
     /** A broker is unreachable after this many of the other brokers' round trips, and after the probe timeout. */
     private static final int ROUND_TRIP_FACTOR = 4;
 
-    /** An overload stalls all workers, so a broker that answers is asked again after this fraction of the stall's duration. */
-    private static final double BACKOFF_FRACTION = 0.25;
+    /** An overdue broker that answers is asked again after this fraction of the time for which it has been overdue. */
+    private static final double BACKOFF_FRACTION = 0.5;
 
-    private static final CompletableFuture<LogDescription> NO_DESCRIPTION = new CompletableFuture<>();
+    private static final long NEVER = Long.MIN_VALUE / 2;
 
     private static final class Broker {
         @Nullable
-        CompletableFuture<?> request;
-
-        @Nullable
-        TopicPartition partition;
+        CompletableFuture<Boolean> request;
 
         long unansweredSinceMs = Long.MAX_VALUE;
-        long sentMs = Long.MIN_VALUE / 4;
+        long overdueSinceMs = Long.MAX_VALUE;
+        long sentMs = NEVER;
 
         /** The longest recent time of a request. Each answer halves the earlier ones. */
         long roundTripMs;
 
-        long answerMs = Long.MIN_VALUE / 2;
-        long unreachableMs = Long.MIN_VALUE / 2;
+        long answerMs = NEVER;
+        long unreachableMs = NEVER;
+
+        boolean isUnanswered() {
+            return unansweredSinceMs != Long.MAX_VALUE;
+        }
     }
 
     private final MembershipContext context;
     private final long timeoutMs;
+
+    /** For this time after a failure, a broker is not called reachable. */
+    private final long marginMs;
+
+    private final long maxIntervalMs;
     private final SortedMap<Integer, Broker> brokers = new TreeMap<>();
     private Reachability reachability = Reachability.UNKNOWN;
-    private CompletableFuture<LogDescription> description = NO_DESCRIPTION;
-    private CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> directProbes =
-            CompletableFuture.completedFuture(Map.of());
-    private Map<Integer, Supplier<CompletableFuture<?>>> lastDirectProbes = Map.of();
-    private long descriptionMs = Long.MIN_VALUE / 2;
-    private long directProbesMs = Long.MIN_VALUE / 2;
-
-    /** Whether the probed partitions are from a description of this stall. Else a failed broker's successor can answer. */
-    private boolean areLeadersNew;
 
     /** When the latest request with an answer was sent. A worker that is itself slow gets no answer to a later request. */
-    private long answeredRequestMs = Long.MIN_VALUE / 2;
-
-    /** When the stall began. A witness needs recent answers, so its time does not count. */
-    private long activeSinceMs = Long.MAX_VALUE;
+    private long answeredRequestMs = NEVER;
 
     private long pollMs;
-    private long requestMs = Long.MIN_VALUE / 2;
+    private long comparisonMs = NEVER;
+    private long slowBrokerProbeMs = NEVER;
 
     BrokerProbe(MembershipContext context) {
         this.context = context;
         timeoutMs = context.timing().probeTimeoutMs();
+        marginMs = context.settings().progressTimeoutMs();
+        maxIntervalMs = marginMs / 2;
     }
 
     /**
      * Advances the probes and returns the findings.
      *
      * @param isStalled whether a task of this worker is stalled
-     * @param isWitness whether this worker could take another's stalled task; only then does it list reachable brokers
+     * @param witnessedTasks the stalled tasks of others that this worker could take; it lists only their brokers as reachable
      */
-    Reachability poll(boolean isStalled, boolean isWitness, long nowMs) {
-        boolean isIdle = !isStalled
-                && !isWitness
-                && !context.log().hasSilentBroker()
-                && reachability.unreachable().isEmpty();
-        // A pause of this process is not the brokers' silence.
-        if (isIdle
-                || (nowMs - pollMs > timeoutMs / 2 && reachability.unreachable().isEmpty())) {
-            brokers.clear();
-        }
+    Reachability poll(boolean isStalled, List<ProbedTask> witnessedTasks, long nowMs) {
+        boolean isWaiting = isStalled || context.log().hasSilentBroker();
+        boolean wasPaused = nowMs - pollMs > timeoutMs / 2;
         pollMs = nowMs;
-        activeSinceMs = isIdle || isWitness ? nowMs : Math.min(activeSinceMs, nowMs);
-        if (isIdle) {
-            descriptionMs = Long.MIN_VALUE / 2;
-            directProbesMs = descriptionMs;
-            description = NO_DESCRIPTION;
-            return Reachability.UNKNOWN;
+        if (!isWaiting && witnessedTasks.isEmpty() && brokers.isEmpty()) {
+            return reachability;
         }
-        List<Integer> reachable = new ArrayList<>();
-        List<Integer> unreachable = new ArrayList<>();
+        brokers.values().forEach(broker -> readAnswer(broker, wasPaused, nowMs));
+        brokers.values().removeIf(broker -> !broker.isUnanswered() && nowMs - broker.sentMs > 2 * marginMs);
+        List<Integer> unreachable = listUnreachable(nowMs);
+        Set<Integer> witnessed = selectWitnessedBrokers(witnessedTasks, nowMs);
+        reachability = new Reachability(
+                witnessed.stream().filter(id -> isReachable(id, nowMs)).toList(), unreachable);
+
+        for (int id : witnessed) {
+            // A broker that has just failed cannot be called reachable, so only its next failure matters.
+            probeIfDue(id, hasFailedLately(findBroker(id), nowMs) ? maxIntervalMs : timeoutMs / WITNESS_REQUEST_COUNT);
+        }
         brokers.forEach((id, broker) -> {
-            if (broker.request != null && broker.request.isDone()) {
-                if (!broker.request.isCompletedExceptionally()) {
-                    broker.unansweredSinceMs = Long.MAX_VALUE;
+            if (broker.isUnanswered()) {
+                probeIfDue(id, timeoutMs / 2);
+            }
+        });
+        if (isWaiting) {
+            probeLateBrokers(context.log().getBrokerStatuses(), nowMs);
+        } else {
+            brokers.values().forEach(broker -> broker.overdueSinceMs = Long.MAX_VALUE);
+        }
+        probeForComparison(nowMs);
+        return reachability;
+    }
+
+    private void readAnswer(Broker broker, boolean wasPaused, long nowMs) {
+        CompletableFuture<Boolean> request = broker.request;
+        if (request != null && request.isDone()) {
+            broker.request = null;
+            if (!request.isCompletedExceptionally()) {
+                // A broker that has left the cluster delays no task.
+                broker.unansweredSinceMs = Long.MAX_VALUE;
+                if (request.join()) {
                     broker.answerMs = nowMs;
                     broker.roundTripMs = Math.max(broker.roundTripMs / 2, nowMs - broker.sentMs);
                     answeredRequestMs = Math.max(answeredRequestMs, broker.sentMs);
                 }
-                broker.request = null;
             }
-        });
+        }
+        // A pause of this process is not the broker's silence.
+        if (wasPaused && broker.isUnanswered() && broker.unreachableMs < broker.unansweredSinceMs) {
+            broker.unansweredSinceMs = nowMs;
+        }
+    }
+
+    private List<Integer> listUnreachable(long nowMs) {
+        List<Integer> unreachable = new ArrayList<>();
         brokers.forEach((id, broker) -> {
-            // Workers notice the failure and the return of a broker at different times. The two margins keep one worker
-            // from calling it reachable while another calls it unreachable.
-            if (broker.unansweredSinceMs
-                    <= Math.min(nowMs - computeTimeoutMs(broker), answeredRequestMs - timeoutMs / 2)) {
+            if (broker.unansweredSinceMs <= answeredRequestMs - timeoutMs / 2
+                    && (broker.unreachableMs >= broker.unansweredSinceMs
+                            || broker.unansweredSinceMs <= nowMs - computeTimeoutMs(broker))) {
+                if (!hasFailedLately(broker, nowMs)) {
+                    LOGGER.warn(
+                            "Broker {} has not answered this worker for {} ms", id, nowMs - broker.unansweredSinceMs);
+                }
                 broker.unreachableMs = nowMs;
                 unreachable.add(id);
-            } else if (isWitness
-                    && areLeadersNew
-                    && nowMs - broker.answerMs < timeoutMs / 2
-                    && nowMs - broker.unreachableMs > context.settings().progressTimeoutMs()) {
-                reachable.add(id);
             }
         });
-        if (!reachability.unreachable().containsAll(unreachable)) {
-            LOGGER.warn("Brokers {} have not answered this worker for {} ms or more", unreachable, timeoutMs);
-        }
-        reachability = new Reachability(reachable, unreachable);
-        boolean isLate =
-                brokers.values().stream().anyMatch(broker -> broker.unansweredSinceMs <= nowMs - timeoutMs / 3);
-        requestMetadata(isWitness || isLate, nowMs);
-        if (hasNewDescription() != areLeadersNew
-                || nowMs - requestMs
-                        >= timeoutMs / (isWitness ? WITNESS_REQUEST_COUNT : isLate && unreachable.isEmpty() ? 2 : 1)) {
-            sendRequests(isLate && unreachable.isEmpty(), nowMs);
-        }
-        return reachability;
+        return unreachable;
     }
 
     /** The broker's own round trips do not count, because a move also cures a slow path to it. */
@@ -157,79 +165,94 @@ final class BrokerProbe {
                 Math.min(ROUND_TRIP_FACTOR * roundTripMs, context.timing().allowanceMs()));
     }
 
-    /** A description is large, and an overload stalls all workers, so an owner asks for one only when a probe is late. */
-    private void requestMetadata(boolean needsDescription, long nowMs) {
-        if (nowMs - directProbesMs
-                >= (directProbes.isCompletedExceptionally()
-                        ? timeoutMs
-                        : context.settings().progressTimeoutMs())) {
-            directProbesMs = nowMs;
-            directProbes = context.log().createBrokerProbes();
-        }
-        if (needsDescription && nowMs - descriptionMs >= context.settings().progressTimeoutMs()) {
-            descriptionMs = nowMs;
-            description = context.scheduling()
-                    .watch(context.log().describeTopics(context.topics().listAll()));
-        }
+    /**
+     * Workers notice the failure and the return of a broker at different times. The two margins keep one worker from calling
+     * it reachable while another calls it unreachable.
+     */
+    private boolean isReachable(int id, long nowMs) {
+        Broker broker = brokers.get(id);
+        return broker != null && nowMs - broker.answerMs < timeoutMs / 2 && !hasFailedLately(broker, nowMs);
     }
 
-    private boolean hasNewDescription() {
-        return description.isDone() && !description.isCompletedExceptionally();
+    private boolean hasFailedLately(Broker broker, long nowMs) {
+        return nowMs - broker.unreachableMs <= marginMs;
     }
 
-    /** With {@code needsComparison}, at least one broker gets a request, whose answer shows that this worker is not slow itself. */
-    private void sendRequests(boolean needsComparison, long nowMs) {
-        requestMs = nowMs;
-        long backoffMs = Math.min(
-                (long) (BACKOFF_FRACTION * (nowMs - activeSinceMs)),
-                context.settings().progressTimeoutMs() / 2);
-        SortedMap<Integer, TopicPartition> partitionsByLeader = new TreeMap<>();
-        // The worker's own description can be too old to name the leaders, but serves until a new one has arrived.
-        LogDescription current =
-                hasNewDescription() ? description.join() : context.description().get();
-        areLeadersNew = hasNewDescription() && current.equals(description.join());
-        current.topics().forEach((name, topic) -> {
-            for (int partition = 0; partition < topic.getPartitionCount(); partition++) {
-                int leader = topic.leaders().get(partition);
-                if (leader >= 0 && !partitionsByLeader.containsKey(leader)) {
-                    partitionsByLeader.put(leader, new TopicPartition(name, partition));
-                }
+    /** The leaders of a task matter only once this worker reaches a broker that the owner misses. */
+    private Set<Integer> selectWitnessedBrokers(List<ProbedTask> tasks, long nowMs) {
+        Set<Integer> ids = new TreeSet<>();
+        for (ProbedTask task : tasks) {
+            ids.addAll(task.missedBrokers());
+            if (task.missedBrokers().stream().anyMatch(id -> isReachable(id, nowMs))) {
+                ids.addAll(task.leaders());
+            }
+        }
+        if (tasks.stream().anyMatch(task -> task.missedBrokers().isEmpty())) {
+            context.description().get().topics().values().stream()
+                    .flatMap(topic -> topic.replicas().stream())
+                    .forEach(ids::addAll);
+        }
+        return ids;
+    }
+
+    /** Brokers that are as slow as before are asked rarely, and only the slowest, because an overload makes all of them late. */
+    private void probeLateBrokers(Map<Integer, BrokerStatus> statuses, long nowMs) {
+        statuses.forEach((id, status) -> {
+            if (status.isOverdue()) {
+                Broker broker = findBroker(id);
+                broker.overdueSinceMs = Math.min(broker.overdueSinceMs, nowMs);
+                long backoffMs = (long) (BACKOFF_FRACTION * (nowMs - broker.overdueSinceMs));
+                probeIfDue(id, Math.min(maxIntervalMs, Math.max(timeoutMs, backoffMs)));
+            } else if (brokers.containsKey(id)) {
+                findBroker(id).overdueSinceMs = Long.MAX_VALUE;
             }
         });
-        // A broker that dropped out during a refresh would seem to be reachable again.
-        if (directProbes.isDone() && !directProbes.isCompletedExceptionally()) {
-            lastDirectProbes = directProbes.join();
+        if (nowMs - slowBrokerProbeMs >= maxIntervalMs) {
+            statuses.entrySet().stream()
+                    .filter(entry ->
+                            entry.getValue().waitMs() > 0 && !entry.getValue().isOverdue())
+                    .max(Comparator.comparingLong(entry -> entry.getValue().waitMs()))
+                    .ifPresent(entry -> {
+                        slowBrokerProbeMs = nowMs;
+                        probeIfDue(entry.getKey(), timeoutMs);
+                    });
         }
-        SortedMap<Integer, Supplier<CompletableFuture<?>>> probes = new TreeMap<>(lastDirectProbes);
-        // If the leaders are old, another broker can answer for the partition, so the broker must also answer itself.
-        partitionsByLeader.forEach((id, partition) -> probes.merge(
-                id,
-                () -> context.log().getReportedOffsets(partition),
-                (direct, lookup) ->
-                        areLeadersNew ? lookup : () -> CompletableFuture.allOf(direct.get(), lookup.get())));
-        brokers.keySet().retainAll(probes.keySet());
-        boolean isRequestDue = needsComparison;
-        probes.keySet().forEach(id -> brokers.putIfAbsent(id, new Broker()));
-        List<Map.Entry<Integer, Broker>> entries = new ArrayList<>(brokers.entrySet());
-        entries.sort(Comparator.comparingLong(entry -> entry.getValue().sentMs));
-        for (Map.Entry<Integer, Broker> entry : entries) {
-            int id = entry.getKey();
-            TopicPartition partition = partitionsByLeader.get(id);
-            Broker broker = entry.getValue();
-            if (!Objects.equals(partition, broker.partition)) {
-                // The leaders have moved, so a pending request says nothing about this broker.
-                broker.partition = partition;
-                broker.answerMs = Long.MIN_VALUE / 2;
-                broker.request = null;
-            }
-            boolean hasAnswered = broker.answerMs >= broker.sentMs;
-            if (broker.request == null && (!hasAnswered || isRequestDue || nowMs - broker.sentMs >= backoffMs)) {
-                isRequestDue &= !hasAnswered;
-                broker.unansweredSinceMs = Math.min(broker.unansweredSinceMs, nowMs);
-                broker.sentMs = nowMs;
-                broker.request = context.scheduling()
-                        .watch(Objects.requireNonNull(probes.get(id)).get());
-            }
+    }
+
+    /** Asks the broker with the latest response, whose answer shows that this worker is not slow itself. */
+    private void probeForComparison(long nowMs) {
+        long sinceMs = brokers.values().stream()
+                .filter(broker -> broker.isUnanswered() && broker.unansweredSinceMs > answeredRequestMs - timeoutMs / 2)
+                .mapToLong(broker -> broker.unansweredSinceMs)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        boolean isComparisonPending = comparisonMs > answeredRequestMs
+                && nowMs - comparisonMs < context.timing().allowanceMs();
+        if (sinceMs > nowMs - timeoutMs / 2 || isComparisonPending) {
+            return;
         }
+        context.log().getBrokerStatuses().entrySet().stream()
+                .filter(entry -> !brokers.containsKey(entry.getKey())
+                        || !findBroker(entry.getKey()).isUnanswered())
+                .min(Comparator.<Map.Entry<Integer, BrokerStatus>, Boolean>comparing(
+                                entry -> entry.getValue().waitMs() > 0)
+                        .thenComparingLong(entry -> entry.getValue().responseAgeMs()))
+                .ifPresent(entry -> {
+                    comparisonMs = nowMs;
+                    probeIfDue(entry.getKey(), 0);
+                });
+    }
+
+    private void probeIfDue(int id, long intervalMs) {
+        Broker broker = findBroker(id);
+        if (broker.request == null && pollMs - broker.sentMs >= intervalMs) {
+            broker.unansweredSinceMs = Math.min(broker.unansweredSinceMs, pollMs);
+            broker.sentMs = pollMs;
+            broker.request = context.scheduling().watch(context.log().probeBroker(id));
+        }
+    }
+
+    private Broker findBroker(int id) {
+        return brokers.computeIfAbsent(id, unused -> new Broker());
     }
 }

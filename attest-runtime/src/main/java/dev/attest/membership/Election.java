@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,20 +140,21 @@ public final class Election {
         return Math.max(0, nowMs - readMs - timeoutMs);
     }
 
-    /** Returns whether this worker should probe the brokers for another. The succession does so for tasks without a standby. */
-    boolean isWitness() {
-        return couldReceiveAny(latest.probedTasks());
+    /** Returns the tasks for which this worker should probe brokers. The succession does so for tasks without a standby. */
+    List<ProbedTask> listWitnessedTasks() {
+        return latest.probedTasks().stream()
+                .filter(task -> couldReceive(task.partition()))
+                .toList();
     }
 
     /** Returns whether this worker should measure its speed, for a comparison with a slow worker. */
     public boolean isSpeedRequested() {
-        return couldReceiveAny(latest.comparedTasks());
+        return latest.comparedTasks().stream().anyMatch(this::couldReceive);
     }
 
-    private boolean couldReceiveAny(List<Integer> partitions) {
-        return partitions.stream()
-                .anyMatch(partition -> latest.succession().contains(context.worker())
-                        || context.control().getTask(partition).isStandby(context.worker()));
+    private boolean couldReceive(int partition) {
+        return latest.succession().contains(context.worker())
+                || context.control().getTask(partition).isStandby(context.worker());
     }
 
     /**
@@ -176,8 +178,8 @@ public final class Election {
         return isCoordinator() && nowMs - readMs < timeoutMs;
     }
 
-    /** Writes a leader heartbeat if one is due. {@code membership} is current. */
-    public void writeIfDue(Membership membership, long nowMs) {
+    /** Writes a leader heartbeat if one is due. {@code membership} is current, and {@code taskLeaders} gives the leaders of a task's partitions. */
+    public void writeIfDue(Membership membership, IntFunction<Set<Integer>> taskLeaders, long nowMs) {
         boolean isReadBack = pendingAppend.isDone()
                 && (pendingAppend.isCompletedExceptionally()
                         || pendingAppend.join() < context.control().getPosition());
@@ -208,7 +210,7 @@ public final class Election {
                 // recovering.
                 nowMs - membership.getLastOutageMs() < context.timing().allowanceMs()
                         ? List.of()
-                        : listProbedTasks(members),
+                        : listProbedTasks(members, taskLeaders),
                 MajorityClock.findMajorityEpochMs(workerTimesMs),
                 listComparedTasks(members));
         if (needsReports
@@ -222,12 +224,18 @@ public final class Election {
         }
     }
 
-    private static List<Integer> listProbedTasks(List<Member> members) {
+    private static List<ProbedTask> listProbedTasks(List<Member> members, IntFunction<Set<Integer>> taskLeaders) {
         return members.stream()
                 .filter(member -> !member.getReachability().unreachable().isEmpty())
-                .flatMap(member -> member.getCopies().values().stream())
-                .filter(Heartbeat::hasMovableStall)
-                .map(CopyReport::partition)
+                .flatMap(member -> member.getCopies().values().stream()
+                        .filter(Heartbeat::hasMovableStall)
+                        .map(copy -> new ProbedTask(
+                                copy.partition(),
+                                member.getReachability().unreachable(),
+                                taskLeaders.apply(copy.partition()).stream()
+                                        .filter(id -> id >= 0)
+                                        .sorted()
+                                        .toList())))
                 .limit(MAX_PROBED_TASK_COUNT)
                 .toList();
     }

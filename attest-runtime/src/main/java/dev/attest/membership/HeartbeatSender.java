@@ -109,7 +109,7 @@ public final class HeartbeatSender {
                 settings.zone(),
                 settings.threadCount(),
                 report.copies(),
-                probe.poll(isStalled, election.isWitness(), nowMs),
+                probe.poll(isStalled, election.listWitnessedTasks(), nowMs),
                 (int) Math.min(Integer.MAX_VALUE, settings.heartbeatIntervalMs()),
                 report.speed());
     }

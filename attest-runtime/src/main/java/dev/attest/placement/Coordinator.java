@@ -11,6 +11,7 @@ import dev.attest.runtime.Clock;
 import dev.attest.task.CopyReport;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -148,5 +149,10 @@ final class Coordinator {
         boolean isBusy = membership.isEvacuating(nowMs)
                 || membership.listLiveMembers().stream().allMatch(Member::isLagging);
         return isBusy ? Scope.FILL_NEW_WORKERS : Scope.OPTIMIZE;
+    }
+
+    /** Returns the leaders of a task's partitions, as the placement knows them. */
+    Set<Integer> getTaskLeaders(int partition) {
+        return leaders.getBrokers(partition).leaders();
     }
 }

@@ -83,7 +83,7 @@ public final class PlacementActor implements Actor, AutoCloseable {
             }
             if (membership.isCurrent(nowMs)) {
 
-                election.writeIfDue(membership, nowMs);
+                election.writeIfDue(membership, coordinator::getTaskLeaders, nowMs);
                 if (election.hasLease(nowMs)) {
                     delayMs = Math.min(delayMs, coordinator.reconcileIfDue(nowMs));
                 }

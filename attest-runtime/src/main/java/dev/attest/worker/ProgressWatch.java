@@ -28,6 +28,10 @@ final class ProgressWatch {
 
     private static final long MIN_STALL_MS = 1_000;
     private static final long LOOKUP_INTERVAL_MS = 2_000;
+
+    /** Slow brokers delay every task's commits, and the lookups would add to their load. */
+    private static final long MAX_LOOKUP_INTERVAL_MS = 10_000;
+
     private static final long UNKNOWN_LAG = -1;
     private static final Stall UNEXPLAINED =
             new Stall(Stall.Cause.UNKNOWN, "the input has records, and the task does not commit them", 0);
@@ -58,6 +62,8 @@ final class ProgressWatch {
     private Stall.@Nullable Cause lastCause;
     private long causeSinceMs;
     private long waitMs;
+    private long committedMs = Long.MAX_VALUE;
+    private long lookedUpMs;
     private long nextLookupMs;
     private long pendingSinceMs = Long.MAX_VALUE;
 
@@ -96,9 +102,13 @@ final class ProgressWatch {
         // An owner that acquires its task again and again has not advanced.
         if (!Objects.equals(committed, activity.committed()) && !(isOwner && activity.committed() == null)) {
             committed = activity.committed();
+            // Commits that take as long as the previous one are no stall. Without a lag, the task was idle instead.
+            long commitGapMs = measuredLag == 0 ? 0 : nowMs - Math.min(nowMs, committedMs);
+            committedMs = nowMs;
+            lookedUpMs = nowMs;
             lookup = null;
             measuredLag = UNKNOWN_LAG;
-            nextLookupMs = nowMs + MIN_STALL_MS;
+            nextLookupMs = nowMs + Math.max(MIN_STALL_MS, Math.min(MAX_LOOKUP_INTERVAL_MS, 2 * commitGapMs));
         }
         if (committed != null && !committed.equals(lastKnownProgress)) {
             lastKnownProgress = committed;
@@ -193,12 +203,15 @@ final class ProgressWatch {
             }
             lookup = null;
         }
-        if (committed == null || nowMs < nextLookupMs) {
+        if (committed == null
+                || nowMs < nextLookupMs
+                || (nowMs - lookedUpMs < MAX_LOOKUP_INTERVAL_MS && context.log().hasSilentBroker())) {
             return;
         }
         if (lookup == null) {
             // The lookups of all tasks start in one step, and so share their requests.
             nextLookupMs = Clock.computeNextTickMs(nowMs, LOOKUP_INTERVAL_MS);
+            lookedUpMs = nowMs;
             InputProgress progress = committed;
             lookup = InputLag.requestLag(
                     context.log(),

@@ -22,6 +22,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class WireFormatTest {
+    private static final ProbedTask PROBED_TASK = new ProbedTask(7, List.of(1), List.of(1, 65));
     private static final WorkerId WORKER = new WorkerId(new UUID(1, 2), new UUID(3, 4));
     private static final String WORKER_HEX = "0100000000000000020000000000000003000000000000000400000000000000";
     private static final CopyReport COPY = CopyReport.createWithoutStall(
@@ -62,7 +63,7 @@ class WireFormatTest {
                 new Heartbeat.Details("n", "z", 2, List.of(COPY), Reachability.UNKNOWN, 0, speed),
                 0);
         LeaderHeartbeat leaderHeartbeat =
-                new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(7), 0, List.of(8, 9));
+                new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(PROBED_TASK), 0, List.of(8, 9));
 
         assertThat(Heartbeat.decode(heartbeat.encode())).isEqualTo(heartbeat);
         assertThat(LeaderHeartbeat.decode(leaderHeartbeat.encode())).isEqualTo(leaderHeartbeat);
@@ -171,7 +172,15 @@ class WireFormatTest {
 
     @Test
     void leaderHeartbeatHoldsProbedTasks() {
-        LeaderHeartbeat expected = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(7), 0, List.of());
+        LeaderHeartbeat expected = new LeaderHeartbeat(
+                List.of(WORKER),
+                1,
+                2,
+                0,
+                3,
+                List.of(PROBED_TASK, new ProbedTask(8, List.of(), List.of())),
+                0,
+                List.of());
 
         assertThat(LeaderHeartbeat.decode(expected.encode())).isEqualTo(expected);
     }

@@ -45,8 +45,7 @@ final class ModelApplication {
     ControlRecord.LeaderHeartbeatRecord lastLeaderHeartbeat;
     int ownerChangeCount;
     int placementCount;
-    int offsetLookupCount;
-    int directProbeCount;
+    int probeCount;
     int fenceCount;
 
     /** The peer networks of all processes, if {@link #hasPeerNetwork}, and the statuses of all endpoint records. */
@@ -56,7 +55,7 @@ final class ModelApplication {
     /** The changelog's leaders, while they are not the preferred ones. */
     int[] actualLeaders;
 
-    List<Integer> directlyProbedBrokers = List.of();
+    int brokerCount = 3;
 
     /** Whether each copy's stall begins or ends every 200 ms, as in an overload. */
     boolean hasChangingStalls;
@@ -159,8 +158,7 @@ final class ModelApplication {
     void resetCounters() {
         ownerChangeCount = 0;
         placementCount = 0;
-        offsetLookupCount = 0;
-        directProbeCount = 0;
+        probeCount = 0;
         fenceCount = 0;
         leaderHeartbeatAuthors.clear();
         endpointStatuses.clear();

@@ -7,6 +7,8 @@ import dev.attest.control.ControlWriter;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
+import dev.attest.log.BrokerLatencies;
+import dev.attest.log.BrokerStatus;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -35,7 +37,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -240,38 +241,44 @@ final class ModelWorker extends Loop {
                 : new Stall(Stall.Cause.INPUT_UNREACHABLE, "", getNowMs() - cutMs);
     }
 
-    /** Returns a log whose offset requests fail for a changelog partition on a broker that this worker cannot reach. */
+    /** Returns a log whose requests wait for a broker that this worker cannot reach. */
     private Log createProbedLog() {
         return (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (proxy, method, arguments) -> {
-                    boolean isOffsetLookup = method.getName().matches("get(Reported)?Offsets");
-                    if (isOffsetLookup
-                            && arguments[0] instanceof TopicPartition partition
-                            && partition.topic().equals(ModelApplication.TOPICS.getChangelog())
-                            && cutTimesMs.containsKey(application.getLeader(partition.partition()))) {
-                        return CompletableFuture.failedFuture(new LogException("unreachable", null));
-                    }
-                    application.offsetLookupCount += isOffsetLookup ? 1 : 0;
                     return switch (method.getName()) {
                         case "describeTopics" ->
                             ((CompletableFuture<?>) method.invoke(log, arguments))
                                     .thenApply(result -> application.replaceLeaders((LogDescription) result));
-                        case "createBrokerProbes" -> CompletableFuture.completedFuture(createBrokerProbes());
+                        case "getBrokerStatuses" -> getBrokerStatuses();
+                        case "probeBroker" -> probeBroker((Integer) arguments[0]);
                         case "getSilenceMs" -> log.getSilenceMs() == 0 ? 0 : log.getSilenceMs() + silenceSkewMs;
                         default -> method.invoke(log, arguments);
                     };
                 });
     }
 
-    private Map<Integer, Supplier<CompletableFuture<?>>> createBrokerProbes() {
-        Map<Integer, Supplier<CompletableFuture<?>>> probes = new TreeMap<>();
-        application.directlyProbedBrokers.forEach(broker -> probes.put(broker, () -> {
-            application.directProbeCount++;
-            return cutTimesMs.containsKey(broker)
-                    ? CompletableFuture.failedFuture(new LogException("unreachable", null))
-                    : CompletableFuture.completedFuture(null);
-        }));
-        return probes;
+    /** A worker waits for the leaders of its claims while it is stalled, or cut off from them. */
+    private SortedMap<Integer, BrokerStatus> getBrokerStatuses() {
+        SortedMap<Integer, BrokerStatus> statuses = new TreeMap<>();
+        for (int broker = 0; broker < application.brokerCount; broker++) {
+            statuses.put(broker, new BrokerStatus(0, false, getNowMs() - cutTimesMs.getOrDefault(broker, getNowMs())));
+        }
+        copies.forEach((partition, copy) -> {
+            int leader = application.getLeader(partition);
+            long waitMs = getNowMs() - Math.min(stalledSinceMs, cutTimesMs.getOrDefault(leader, getNowMs()));
+            if (copy.claim != null && waitMs >= BrokerLatencies.MIN_WAIT_MS) {
+                statuses.put(leader, new BrokerStatus(waitMs, true, waitMs));
+            }
+        });
+        return statuses;
+    }
+
+    private CompletableFuture<Boolean> probeBroker(int broker) {
+        application.probeCount++;
+        if (cutTimesMs.containsKey(broker)) {
+            return CompletableFuture.failedFuture(new LogException("unreachable", null));
+        }
+        return log.probeBroker(0).thenApply(unused -> true);
     }
 
     /** Returns a log whose appends to the control topic start {@link #controlAppendDelayMs} late. */

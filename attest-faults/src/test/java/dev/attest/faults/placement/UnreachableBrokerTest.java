@@ -2,7 +2,6 @@ package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,7 +60,6 @@ class UnreachableBrokerTest {
     @MethodSource(SEEDS)
     void findsACutBeforeTheOwnerHasDescribedTheNewLeaders(int seed) {
         ModelApplication application = startApplication(seed, 3, 1);
-        application.directlyProbedBrokers = List.of(0, 1, 2);
         ModelWorker victim = application.getOwner(6);
         // Broker 2 no longer leads any partition that the workers ascribe to it.
         application.cluster.setLeaders(partition -> partition == 6 ? 2 : partition % BROKER_COUNT % 2);
@@ -162,7 +160,7 @@ class UnreachableBrokerTest {
         application.resetCounters();
         application.scheduler.runFor(60_000);
 
-        assertThat(application.offsetLookupCount)
+        assertThat(application.probeCount)
                 .as("at most one lookup in 4 s for each worker and broker")
                 .isBetween(1, workerCount * BROKER_COUNT * 15);
     }
@@ -192,7 +190,6 @@ class UnreachableBrokerTest {
     }
 
     @Test
-    @KnownBug("probes with 12 brokers")
     void brokersWithoutPartitionsAddFewProbesDuringAnOutage() {
         assertThat(countProbesDuringAnOutage(12))
                 .as("probes with 12 brokers")
@@ -201,10 +198,9 @@ class UnreachableBrokerTest {
 
     private static int countProbesDuringAnOutage(int brokerCount) {
         ModelApplication application = startApplication(1, 3, 1);
-        application.directlyProbedBrokers =
-                IntStream.range(0, brokerCount).boxed().toList();
+        application.brokerCount = brokerCount;
         application.listLiveWorkers().forEach(worker -> cutOff(application, worker, 1));
         application.scheduler.runFor(25_000);
-        return application.offsetLookupCount + application.directProbeCount;
+        return application.probeCount;
     }
 }

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.BrokerLatencies;
 import dev.attest.log.Futures;
 import dev.attest.log.LogReader;
 import dev.attest.log.SilenceTimer;
@@ -7,6 +8,7 @@ import dev.attest.log.ThreadSupervisor;
 import dev.attest.log.Traffic;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.CredentialSource;
+import dev.attest.log.kafka.protocol.SharedBrokerList;
 import dev.attest.log.kafka.protocol.TrafficCounter;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +48,11 @@ final class ClientSettings {
     private final ThreadSupervisor supervisor = new ThreadSupervisor();
     private final Map<String, CredentialSource> credentials = new ConcurrentHashMap<>();
     private final SilenceTimer silence = new SilenceTimer(BrokerConnections.getNowMs());
+    private final BrokerLatencies latencies = new BrokerLatencies();
+
+    /** By bootstrap servers, because each listener advertises other addresses. */
+    private final Map<String, SharedBrokerList> brokerLists = new ConcurrentHashMap<>();
+
     private final Map<String, TrafficCounter> counters = new HashMap<>();
 
     ClientSettings(KafkaConfig config) {
@@ -78,6 +85,10 @@ final class ClientSettings {
     /** Returns the timer that every client with these settings updates. */
     SilenceTimer getSilenceTimer() {
         return silence;
+    }
+
+    BrokerLatencies getLatencies() {
+        return latencies;
     }
 
     /** Returns the admin settings for a request loop. */
@@ -183,6 +194,11 @@ final class ClientSettings {
                                 supervisor,
                                 BrokerConnections::getNowMs)));
         settings.put(BrokerConnections.SILENCE_TIMER, silence);
+        settings.put(BrokerConnections.LATENCIES, latencies);
+        settings.put(
+                SharedBrokerList.SETTING,
+                brokerLists.computeIfAbsent(
+                        String.valueOf(settings.get("bootstrap.servers")), unused -> new SharedBrokerList()));
         settings.put(TrafficCounter.SETTING, Objects.requireNonNull(counters.get(role)));
         settings.put("client.id", settings.get("client.id") + "-" + role + "-" + CLIENT_COUNT.incrementAndGet());
         return settings;

@@ -2,6 +2,7 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
+import dev.attest.log.BrokerStatus;
 import dev.attest.log.Futures;
 import dev.attest.log.LeaderChanges;
 import dev.attest.log.Log;
@@ -25,6 +26,7 @@ import dev.attest.log.kafka.fetch.LeaderChecks;
 import dev.attest.log.kafka.marker.CommitMarkerSearch;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.marker.MarkerWriter;
+import dev.attest.log.kafka.protocol.BrokerCheck;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.CoordinatorClocks;
 import dev.attest.log.kafka.protocol.CoordinatorPool;
@@ -44,6 +46,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -227,11 +230,6 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> createBrokerProbes() {
-        return Futures.translateFailure("list the brokers", partitionCounts::createBrokerProbes);
-    }
-
-    @Override
     public LogReader openReader(LogReader.Purpose purpose) {
         return addChild(() -> new KafkaLogReader(purpose, settings, leaderChecks, children::remove));
     }
@@ -318,6 +316,17 @@ public final class KafkaLog implements Log {
     @Override
     public boolean hasSilentBroker() {
         return settings.getSilenceTimer().hasSilentBroker(BrokerConnections.getNowMs());
+    }
+
+    @Override
+    public SortedMap<Integer, BrokerStatus> getBrokerStatuses() {
+        return settings.getLatencies().getStatuses(BrokerConnections.getNowMs());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> probeBroker(int brokerId) {
+        return Futures.translateFailure(
+                "probe broker " + brokerId, () -> new BrokerCheck(brokerId).probeBroker(requests));
     }
 
     @Override

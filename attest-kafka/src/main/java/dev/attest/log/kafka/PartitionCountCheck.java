@@ -3,11 +3,7 @@ package dev.attest.log.kafka;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
@@ -50,17 +46,6 @@ final class PartitionCountCheck {
             if (error != null) {
                 controllerRetryAtMs = Long.MIN_VALUE;
             }
-        });
-    }
-
-    /** Returns, by broker ID, a request that shows whether {@link #askAllBrokers} could reach that broker. */
-    CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> createBrokerProbes() {
-        return survey.requestMetadata(Route.ANY_BROKER, List.of()).thenApply(metadata -> {
-            Map<Integer, Supplier<CompletableFuture<?>>> probes = new HashMap<>();
-            metadata.brokers()
-                    .forEach(broker ->
-                            probes.put(broker.id(), () -> survey.requestMetadata(connections -> broker, List.of())));
-            return probes;
         });
     }
 

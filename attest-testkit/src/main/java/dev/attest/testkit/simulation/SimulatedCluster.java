@@ -468,7 +468,20 @@ public final class SimulatedCluster {
     }
 
     long getLeaderTimeMs(TopicPartition partition) {
-        return brokerClocks.applyAsLong(leaderOf.applyAsInt(partition.partition()));
+        return brokerClocks.applyAsLong(getLeaderId(partition));
+    }
+
+    int getLeaderId(TopicPartition partition) {
+        return leaderOf.applyAsInt(partition.partition());
+    }
+
+    Optional<TopicPartition> findLedPartition(int brokerId) {
+        return new TreeMap<>(topics)
+                .values().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .filter(partition -> partition.isAvailable() && getLeaderId(partition.getName()) == brokerId)
+                        .map(SimulatedPartition::getName)
+                        .findFirst();
     }
 
     int getPartitionCount(String topic) {

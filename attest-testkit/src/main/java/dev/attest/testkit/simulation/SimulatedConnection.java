@@ -1,13 +1,18 @@
 package dev.attest.testkit.simulation;
 
+import dev.attest.log.BrokerLatencies;
+import dev.attest.log.BrokerStatus;
 import dev.attest.log.LogException;
 import dev.attest.log.SilenceTimer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +40,8 @@ public final class SimulatedConnection {
 
     private final Scheduler scheduler;
     private final SilenceTimer silence;
+    private final BrokerLatencies latencies = new BrokerLatencies();
+    private final ToIntFunction<TopicPartition> leaders;
     private final Queue<Runnable> pausedActions = new ArrayDeque<>();
     private Predicate<Route> isRouteDown = route -> false;
     private ToLongFunction<Route> routeDelaysMs = route -> 0;
@@ -45,7 +52,8 @@ public final class SimulatedConnection {
     private boolean isPaused;
     private boolean isKilled;
 
-    SimulatedConnection(Scheduler scheduler) {
+    SimulatedConnection(Scheduler scheduler, ToIntFunction<TopicPartition> leaders) {
+        this.leaders = leaders;
         this.scheduler = scheduler;
         silence = new SilenceTimer(scheduler.getMonotonicMs());
     }
@@ -107,6 +115,10 @@ public final class SimulatedConnection {
         return silence.getSilenceMs(scheduler.getMonotonicMs());
     }
 
+    SortedMap<Integer, BrokerStatus> getBrokerStatuses() {
+        return latencies.getStatuses(scheduler.getMonotonicMs());
+    }
+
     long getMaxLatencyMs() {
         return maxLatencyMs;
     }
@@ -161,7 +173,7 @@ public final class SimulatedConnection {
                 if (waitQueue == null && scheduler.drawChance(LATE_ARRIVAL_PROBABILITY)) {
                     scheduler.schedule(scheduler.drawLogUniform(MAX_LATE_ARRIVAL_MS), this::computeReply);
                 }
-                scheduleInClient(REQUEST_TIMEOUT_MS, this::sendRequest);
+                repeatLostRequest();
             } else {
                 scheduler.schedule(drawLatencyMs() + routeDelaysMs.applyAsLong(route), this::receiveRequest);
             }
@@ -178,7 +190,7 @@ public final class SimulatedConnection {
             if (reply == null && waitQueue != null) {
                 waitQueue.accept(this::receiveRequest);
             } else if (isInboundBlocked || isRouteDown.test(route) || scheduler.drawChance(lossProbability)) {
-                scheduleInClient(REQUEST_TIMEOUT_MS, this::sendRequest);
+                repeatLostRequest();
             } else if (reply == null) {
                 sendReply(RETRY_BACKOFF_MS, this::sendRequest);
             } else {
@@ -186,9 +198,21 @@ public final class SimulatedConnection {
             }
         }
 
+        private void repeatLostRequest() {
+            scheduleInClient(REQUEST_TIMEOUT_MS, () -> {
+                if (!result.isDone() && route.target() instanceof TopicPartition partition) {
+                    latencies.recordFailure(leaders.applyAsInt(partition), scheduler.getMonotonicMs());
+                }
+                sendRequest();
+            });
+        }
+
         private void sendReply(long delayMs, Runnable reply) {
             scheduleInClient(delayMs, () -> {
                 silence.recordResponse(scheduler.getMonotonicMs());
+                if (route.target() instanceof TopicPartition partition) {
+                    latencies.recordResponse(leaders.applyAsInt(partition), 0, scheduler.getMonotonicMs());
+                }
                 reply.run();
             });
         }

@@ -2,6 +2,7 @@ package dev.attest.testkit.simulation;
 
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
+import dev.attest.log.BrokerStatus;
 import dev.attest.log.Futures;
 import dev.attest.log.LeaderChanges;
 import dev.attest.log.Log;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +75,7 @@ public final class SimulatedLog implements Log {
         this.applicationId = applicationId;
         this.cluster = cluster;
         this.unsafeSettings = cluster::getUnsafeSettings;
-        this.connection = new SimulatedConnection(cluster.getScheduler());
+        this.connection = new SimulatedConnection(cluster.getScheduler(), cluster::getLeaderId);
     }
 
     /** Returns the controls for this process's network faults, pauses and end. */
@@ -204,6 +206,19 @@ public final class SimulatedLog implements Log {
     @Override
     public long getSilenceMs() {
         return connection.getSilenceMs();
+    }
+
+    @Override
+    public SortedMap<Integer, BrokerStatus> getBrokerStatuses() {
+        return connection.getBrokerStatuses();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> probeBroker(int brokerId) {
+        return cluster.findLedPartition(brokerId)
+                .map(partition ->
+                        connection.call(new Route(Route.Kind.ADMIN, partition), DELIVERY_TIMEOUT_MS, () -> true))
+                .orElseGet(() -> CompletableFuture.completedFuture(false));
     }
 
     /** Makes {@link #getOffsets} keep reporting the present offsets of {@code partition}, as a deposed leader does. */

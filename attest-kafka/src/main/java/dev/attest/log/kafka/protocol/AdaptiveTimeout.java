@@ -23,6 +23,11 @@ final class AdaptiveTimeout {
                 Math.min(Integer.MAX_VALUE, initialMs) << Math.min(MAX_DOUBLING_COUNT, doublingCount));
     }
 
+    /** Returns {@code timeoutMs}, extended up to its maximum to a wait that the broker's other connections have measured. */
+    static int extendTimeoutMs(long timeoutMs, long initialMs, long expectedWaitMs) {
+        return (int) Math.max(timeoutMs, Math.min(expectedWaitMs, computeTimeoutMs(initialMs, MAX_DOUBLING_COUNT)));
+    }
+
     /** Returns the timeout of a request that is sent at {@code nowMs}. */
     int startRequest(long nowMs) {
         if (nowMs >= resetAtMs) {

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.BrokerLatencies;
 import dev.attest.log.SilenceTimer;
 import java.io.IOException;
 import java.util.Collections;
@@ -47,10 +48,13 @@ public final class BrokerConnections implements AutoCloseable {
     /** The setting under which the clients of one log share a {@link SilenceTimer}. */
     public static final String SILENCE_TIMER = "attest.internal.silence.timer";
 
-    /** After this time without a connection or an expected response, the broker may have failed. */
-    private static final long SILENCE_TIMEOUT_MS = 500;
+    /** The setting under which they share their {@link BrokerLatencies}. */
+    public static final String LATENCIES = "attest.internal.latencies";
 
-    /** After this further time the partitions are loaded again, which would add to the load of brokers that are only slow. */
+    /** After this time without a connection or an expected response, the broker may have failed. */
+    private static final long SILENCE_TIMEOUT_MS = BrokerLatencies.MIN_WAIT_MS;
+
+    /** After this further time for an overdue broker the partitions are loaded again, which would add to the load of brokers that are only slow. */
     private static final long LEADER_PROBE_DELAY_MS = 1_500;
 
     private static final long ROUTING_CHECK_INTERVAL_MS = 1_000;
@@ -67,6 +71,7 @@ public final class BrokerConnections implements AutoCloseable {
     private static final class Connection {
         final int brokerId;
         final AdaptiveTimeout timeout;
+        final WaitTimer wait = new WaitTimer();
         long connectDeadlineMs = NEVER;
         long responseDeadlineMs = NEVER;
         long nextRoutingCheckMs;
@@ -123,6 +128,7 @@ public final class BrokerConnections implements AutoCloseable {
     private final NetworkClient client;
     private final ExponentialBackoff retryBackoff;
     private final SilenceTimer silence;
+    private final BrokerLatencies latencies;
     private final int requestTimeoutMs;
     /** When a connection that the caller waits for needs attention. */
     private long connectDelayMs = NEVER;
@@ -133,6 +139,8 @@ public final class BrokerConnections implements AutoCloseable {
         silence = config.originals().get(SILENCE_TIMER) instanceof SilenceTimer shared
                 ? shared
                 : new SilenceTimer(getNowMs());
+        latencies =
+                config.originals().get(LATENCIES) instanceof BrokerLatencies shared ? shared : new BrokerLatencies();
         requestTimeoutMs = config.getInt("request.timeout.ms");
         retryBackoff = new ExponentialBackoff(
                 config.getLong("retry.backoff.ms"), 2, config.getLong("retry.backoff.max.ms"), /* jitter= */ 0);
@@ -148,9 +156,9 @@ public final class BrokerConnections implements AutoCloseable {
                         return new MetadataRequest.Builder(List.copyOf(topics), /* allowAutoTopicCreation= */ false);
                     }
                 };
-        refresher = new MetadataRefresher(metadata, config);
+        refresher = new MetadataRefresher(metadata, config, latencies);
         selector = NetworkClients.createSelector(config, logContext);
-        client = NetworkClients.createClient(config, selector, refresher, versions, logContext);
+        client = NetworkClients.createClient(config, selector, refresher, versions, latencies, logContext);
     }
 
     /**
@@ -201,9 +209,23 @@ public final class BrokerConnections implements AutoCloseable {
         return firstId;
     }
 
+    /** Prefers an open connection to a broker that is not slow. */
     @Nullable
     Node findIdleBroker() {
-        return client.leastLoadedNode(getNowMs()).node();
+        long nowMs = getNowMs();
+        Node broker = client.leastLoadedNode(nowMs).node();
+        if (broker == null || getExpectedWaitMs(broker) == 0) {
+            return broker;
+        }
+        return refresher.fetchNodes().stream()
+                .filter(other -> getExpectedWaitMs(other) == 0 && client.isReady(other, nowMs))
+                .findFirst()
+                .orElse(broker);
+    }
+
+    /** See {@link BrokerLatencies#getExpectedWaitMs}. */
+    long getExpectedWaitMs(Node broker) {
+        return Math.min(getMaxRequestTimeoutMs(), latencies.getExpectedWaitMs(broker.id()));
     }
 
     /** Refreshes the metadata, at most once per retry backoff. */
@@ -254,10 +276,16 @@ public final class BrokerConnections implements AutoCloseable {
         connectDelayMs = Math.min(
                 connectDelayMs,
                 hasFailed ? Math.max(1, client.connectionDelay(broker, nowMs)) : MetadataRefresher.RETRY_INTERVAL_MS);
-        connection.connectDeadlineMs = Math.min(connection.connectDeadlineMs, nowMs + SILENCE_TIMEOUT_MS);
-        if (nowMs >= connection.connectDeadlineMs || hasFailed) {
+        if (connection.connectDeadlineMs == NEVER) {
+            connection.connectDeadlineMs = nowMs + SILENCE_TIMEOUT_MS;
+            connection.wait.start(connection.connectDeadlineMs, SILENCE_TIMEOUT_MS);
+        }
+        if (hasFailed) {
             silence.expectResponse(nowMs);
-            refresher.requestProbe(hasFailed || nowMs - connection.connectDeadlineMs >= LEADER_PROBE_DELAY_MS);
+            reportFailure(connection, nowMs);
+        } else if (nowMs >= connection.connectDeadlineMs) {
+            silence.expectResponse(nowMs);
+            reportWait(connection, nowMs);
         }
         return false;
     }
@@ -322,8 +350,10 @@ public final class BrokerConnections implements AutoCloseable {
         long nowMs = getNowMs();
         Connection connection = findConnection(broker);
         connection.responseDeadlineMs = nowMs + waitMs + SILENCE_TIMEOUT_MS;
+        connection.wait.start(connection.responseDeadlineMs, SILENCE_TIMEOUT_MS);
         silence.expectResponse(nowMs + waitMs);
-        int totalTimeoutMs = (int) Math.min(Integer.MAX_VALUE, (long) waitMs + connection.timeout.startRequest(nowMs));
+        long timeoutMs = Math.max(connection.timeout.startRequest(nowMs), getExpectedWaitMs(broker));
+        int totalTimeoutMs = (int) Math.min(Integer.MAX_VALUE, waitMs + timeoutMs);
         client.send(
                 client.newClientRequest(broker.idString(), request, nowMs, true, totalTimeoutMs, response -> {
                     connection.responseDeadlineMs = NEVER;
@@ -331,8 +361,12 @@ public final class BrokerConnections implements AutoCloseable {
                             response.wasTimedOut(), response.requestLatencyMs() - waitMs, response.receivedTimeMs());
                     connection.hasLostRequest = response.wasDisconnected();
                     if (response.wasDisconnected()) {
-                        refresher.requestProbe(/* includesLeaders= */ true);
+                        reportFailure(connection, response.receivedTimeMs());
                     } else {
+                        latencies.recordResponse(
+                                broker.id(),
+                                connection.wait.measureWaitMs(response.receivedTimeMs()),
+                                response.receivedTimeMs());
                         silence.recordResponse(response.receivedTimeMs());
                     }
                     connection.checkRouting(response);
@@ -412,13 +446,27 @@ public final class BrokerConnections implements AutoCloseable {
         for (Connection connection : connections.values()) {
             if (nowMs >= connection.responseDeadlineMs) {
                 silence.recordSilentBroker(nowMs);
-                refresher.requestProbe(nowMs - connection.responseDeadlineMs >= LEADER_PROBE_DELAY_MS);
+                reportWait(connection, nowMs);
                 delayMs = Math.min(delayMs, MetadataRefresher.RETRY_INTERVAL_MS);
             } else {
                 delayMs = Math.min(delayMs, connection.responseDeadlineMs - nowMs);
             }
         }
         return delayMs;
+    }
+
+    /** A broker that is as slow as before has not failed, so the metadata need no probe. */
+    private void reportWait(Connection connection, long nowMs) {
+        long waitMs = connection.wait.measureWaitMs(nowMs);
+        if (latencies.recordWait(connection.brokerId, waitMs, nowMs)) {
+            long expectedMs = Math.max(SILENCE_TIMEOUT_MS, latencies.getExpectedWaitMs(connection.brokerId));
+            refresher.requestProbe(waitMs - expectedMs >= LEADER_PROBE_DELAY_MS, nowMs);
+        }
+    }
+
+    private void reportFailure(Connection connection, long nowMs) {
+        latencies.recordFailure(connection.brokerId, nowMs);
+        refresher.requestProbe(/* includesLeaders= */ true, nowMs);
     }
 
     private void closeUnusableConnections(List<Node> previousBrokers) {

@@ -1,12 +1,15 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.BrokerLatencies;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.ManualMetadataUpdater;
@@ -23,16 +26,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps {@link Metadata} current. Kafka's own updater has one request in flight, so a silent broker blocks it for a
- * request timeout; this one adds another broker every {@link #RETRY_INTERVAL_MS}.
+ * request timeout; this one adds another broker every {@link SharedBrokerList#getRetryIntervalMs}.
  *
  * <p>While a broker does not answer, it probes the broker list, which costs the same for any number of partitions. The
- * controller removes a broker from that list when it elects new leaders for its partitions.
+ * controller removes a broker from that list when it elects new leaders for its partitions. The clients of a process share
+ * these probes.
  *
  * <p>A broker that is cut off from the controller goes on answering from its old metadata, without any error. So the
  * list is also probed periodically, and successive requests go to different brokers. See {@link SourceRotation}.
  */
 final class MetadataRefresher extends ManualMetadataUpdater {
     static final long RETRY_INTERVAL_MS = 100;
+    static final long MAX_RETRY_INTERVAL_MS = 8_000;
+
+    /** The interval of probes is this fraction of the time for which they have been requested, which it adds to a stall. */
+    private static final double PROBE_BACKOFF_FRACTION = 0.025;
+
+    /** Also the longest gap within one series of requests for probes. */
+    private static final long MAX_PROBE_INTERVAL_MS = 1_000;
 
     /** Finds a leader that changed while the silent broker stayed in the list. It doubles while that lasts. */
     private static final long MIN_PROBED_AGE_MS = 2_000;
@@ -44,6 +55,9 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Metadata metadata;
+    private final BrokerLatencies latencies;
+    private final SharedBrokerList sharedList;
+    private SharedBrokerList.@Nullable Answer adoptedAnswer;
     private final int requestTimeoutMs;
     private final Map<Integer, AdaptiveTimeout> timeouts = new HashMap<>();
     private final boolean usesBootstrapAgain;
@@ -61,16 +75,22 @@ final class MetadataRefresher extends ManualMetadataUpdater {
 
     private long dueSinceMs = NEVER;
     private long nextRequestMs;
-    private long nextProbeMs;
-    private long periodicProbeMs = NEVER;
+    private long firstProbeRequestMs;
+    private long lastProbeRequestMs = Long.MIN_VALUE / 2;
+
+    /** When to reopen the connections to the sources. Periodic probes start with the first response too. */
+    private long nextConnectMs = NEVER;
+
     private long updatedMs;
     private long probedAgeMs = MIN_PROBED_AGE_MS;
     private boolean isProbeRequested;
     private boolean probesLeaders;
     private boolean isResetRequested;
 
-    MetadataRefresher(Metadata metadata, AbstractConfig config) {
+    MetadataRefresher(Metadata metadata, AbstractConfig config, BrokerLatencies latencies) {
         this.metadata = metadata;
+        this.latencies = latencies;
+        sharedList = SharedBrokerList.fromConfig(config);
         requestTimeoutMs = config.getInt("request.timeout.ms");
         usesBootstrapAgain = NetworkClients.getRecoveryStrategy(config) == MetadataRecoveryStrategy.REBOOTSTRAP;
         if (config.getLong("bootstrap.resolve.timeout.ms") == 0) {
@@ -80,7 +100,9 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     }
 
     /** With {@code includesLeaders}, the probe also loads all partitions if they are older than {@link #probedAgeMs}. */
-    void requestProbe(boolean includesLeaders) {
+    void requestProbe(boolean includesLeaders, long nowMs) {
+        firstProbeRequestMs = nowMs - lastProbeRequestMs > MAX_PROBE_INTERVAL_MS ? nowMs : firstProbeRequestMs;
+        lastProbeRequestMs = nowMs;
         isProbeRequested = true;
         probesLeaders |= includesLeaders;
     }
@@ -105,50 +127,93 @@ final class MetadataRefresher extends ManualMetadataUpdater {
 
     /** Sends the request that is due, if any, and returns the longest delay until the next call. */
     long sendRequest(NetworkClient client, long nowMs) {
-        long updateDelayMs = metadata.timeToNextUpdate(nowMs);
-        long delayMs = Math.max(
-                nextRequestMs - nowMs,
-                Math.min(updateDelayMs, (isProbeRequested ? nextProbeMs : periodicProbeMs) - nowMs));
+        adoptSharedAnswer(nowMs);
+        if (nowMs >= nextConnectMs) {
+            nextConnectMs = nowMs + PROBE_PERIOD_MS;
+            connectSources(client, brokers, SourceRotation.SOURCE_COUNT, nowMs);
+        }
+        long updateDelayMs = areLeadersDue(nowMs) ? 0 : metadata.timeToNextUpdate(nowMs);
+        long intervalMs = computeProbeIntervalMs(nowMs);
+        long probeDelayMs = nextConnectMs == NEVER ? NEVER : sharedList.getDueMs(intervalMs) - nowMs;
+        long delayMs = Math.max(nextRequestMs - nowMs, Math.min(updateDelayMs, probeDelayMs));
         if (delayMs > 0) {
+            dueSinceMs = nowMs < nextRequestMs ? dueSinceMs : NEVER;
             return delayMs;
         }
         dueSinceMs = Math.min(dueSinceMs, nowMs);
-        if (nowMs >= periodicProbeMs) {
-            connectSources(client, brokers, SourceRotation.SOURCE_COUNT, nowMs);
-        }
         Node source = selectSource(client, nowMs);
-        if (source != null) {
-            Metadata.MetadataRequestAndVersion update =
-                    updateDelayMs == 0 || (probesLeaders && nowMs - updatedMs > probedAgeMs)
-                            ? metadata.newMetadataRequestAndVersion(nowMs)
-                            : null;
-            MetadataRequest.Builder request = update != null
-                    ? update.requestBuilder
-                    : new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false);
-            AdaptiveTimeout timeout =
-                    timeouts.computeIfAbsent(source.id(), unused -> new AdaptiveTimeout(requestTimeoutMs));
-            client.send(
-                    client.newClientRequest(
-                            source.idString(),
-                            request,
-                            nowMs,
-                            /* expectResponse= */ true,
-                            timeout.startRequest(nowMs),
-                            response -> {
-                                timeout.finishRequest(
-                                        response.wasTimedOut(), response.requestLatencyMs(), response.receivedTimeMs());
-                                handleResponse(source, update, response);
-                            }),
-                    nowMs);
-            nextRequestMs = nowMs + RETRY_INTERVAL_MS;
-            prefersLastSource = false;
+        if (source != null && (updateDelayMs == 0 || sharedList.claimProbe(intervalMs, nowMs))) {
+            sendRequest(
+                    client, source, updateDelayMs == 0 ? metadata.newMetadataRequestAndVersion(nowMs) : null, nowMs);
         }
         return RETRY_INTERVAL_MS;
     }
 
+    /** Without an {@code update}, the request is a probe. */
+    private void sendRequest(
+            NetworkClient client, Node source, Metadata.@Nullable MetadataRequestAndVersion update, long nowMs) {
+        MetadataRequest.Builder request = update != null
+                ? update.requestBuilder
+                : new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false);
+        AdaptiveTimeout timeout =
+                timeouts.computeIfAbsent(source.id(), unused -> new AdaptiveTimeout(requestTimeoutMs));
+        int timeoutMs = AdaptiveTimeout.extendTimeoutMs(
+                timeout.startRequest(nowMs), requestTimeoutMs, latencies.getExpectedWaitMs(source.id()));
+        client.send(
+                client.newClientRequest(
+                        source.idString(),
+                        request,
+                        nowMs,
+                        /* expectResponse= */ true,
+                        timeoutMs,
+                        response -> {
+                            timeout.finishRequest(
+                                    response.wasTimedOut(), response.requestLatencyMs(), response.receivedTimeMs());
+                            handleResponse(source, update, response);
+                        }),
+                nowMs);
+        nextRequestMs = nowMs + sharedList.getRetryIntervalMs();
+        prefersLastSource = false;
+    }
+
+    private boolean areLeadersDue(long nowMs) {
+        return probesLeaders && nowMs - updatedMs > probedAgeMs;
+    }
+
+    private long computeProbeIntervalMs(long nowMs) {
+        return isProbeRequested
+                ? Math.min(MAX_PROBE_INTERVAL_MS, (long) (PROBE_BACKOFF_FRACTION * (nowMs - firstProbeRequestMs)))
+                : PROBE_PERIOD_MS;
+    }
+
+    /** Treats another client's answer like that of an own probe. */
+    @SuppressWarnings("ReferenceEquality") // Each answer is a new instance.
+    private void adoptSharedAnswer(long nowMs) {
+        SharedBrokerList.Answer answer = sharedList.getLatest();
+        if (answer == null || answer == adoptedAnswer || nextConnectMs == NEVER) {
+            return;
+        }
+        adoptedAnswer = answer;
+        if (answer.sentMs() >= updatedMs && differsFromMetadata(answer.brokers())) {
+            // This client's own sources can all be stale.
+            if (brokers.remove(answer.source())) {
+                brokers.add(0, answer.source());
+            }
+            lastSource = answer.source();
+            requestNewTopics();
+        }
+        isProbeRequested = false;
+        probesLeaders = areLeadersDue(nowMs);
+    }
+
+    private boolean differsFromMetadata(List<Node> listed) {
+        List<Node> known = fetchNodes();
+        return listed.size() != known.size() || !Set.copyOf(listed).containsAll(known);
+    }
+
     /** Returns a source that is connected and idle, or starts to connect to as many as the wait so far allows. */
     private @Nullable Node selectSource(NetworkClient client, long nowMs) {
-        long connectCount = 1 + (nowMs - dueSinceMs) / RETRY_INTERVAL_MS;
+        long connectCount = 1 + (nowMs - dueSinceMs) / sharedList.getRetryIntervalMs();
         List<Node> candidates = new ArrayList<>(brokers);
         if (brokers.isEmpty() || (usesBootstrapAgain && connectCount > 1)) {
             candidates.addAll(bootstrapNodes);
@@ -159,13 +224,14 @@ final class MetadataRefresher extends ManualMetadataUpdater {
                 candidates.remove(lastSource);
             }
         }
-        for (Node candidate : candidates) {
-            if (client.isReady(candidate, nowMs)) {
-                return candidate;
-            }
+        Node source = candidates.stream()
+                .filter(candidate -> client.isReady(candidate, nowMs))
+                .min(Comparator.comparing(candidate -> latencies.getExpectedWaitMs(candidate.id()) > 0))
+                .orElse(null);
+        if (source == null) {
+            connectSources(client, candidates, connectCount, nowMs);
         }
-        connectSources(client, candidates, connectCount, nowMs);
-        return null;
+        return source;
     }
 
     /** Connects to the first {@code count} of {@code candidates}, not counting those whose last attempt failed. */
@@ -190,17 +256,16 @@ final class MetadataRefresher extends ManualMetadataUpdater {
             return;
         }
         long nowMs = response.receivedTimeMs();
-        boolean hasOtherBrokers =
-                body.brokers().size() != fetchNodes().size() || !body.brokers().containsAll(fetchNodes());
+        adoptedAnswer = new SharedBrokerList.Answer(
+                source, List.copyOf(body.brokers()), nowMs - response.requestLatencyMs(), nowMs);
+        sharedList.recordAnswer(adoptedAnswer);
+        boolean hasOtherBrokers = differsFromMetadata(adoptedAnswer.brokers());
         lastSource = source;
         authenticationError = null;
         rotation.endTurn(brokers, source, /* isDemanded= */ update != null || isProbeRequested, nowMs);
-        if (periodicProbeMs == NEVER || nowMs >= periodicProbeMs) {
-            periodicProbeMs = nowMs + PROBE_PERIOD_MS;
-        }
+        nextConnectMs = Math.min(nextConnectMs, nowMs + PROBE_PERIOD_MS);
         dueSinceMs = NEVER;
         nextRequestMs = nowMs;
-        nextProbeMs = nowMs + RETRY_INTERVAL_MS;
         if (update != null) {
             boolean isRepeated = probesLeaders
                     && !hasOtherBrokers

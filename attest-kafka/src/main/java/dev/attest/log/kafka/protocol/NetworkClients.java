@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.BrokerLatencies;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -106,9 +107,10 @@ final class NetworkClients {
             Selector selector,
             MetadataUpdater updater,
             ApiVersions versions,
+            BrokerLatencies latencies,
             LogContext logContext) {
         int requestTimeoutMs = config.getInt("request.timeout.ms");
-        SetupTimeouts setup = new SetupTimeouts(config, selector);
+        SetupTimeouts setup = new SetupTimeouts(config, selector, latencies);
         return new NetworkClient(
                 updater,
                 /* metadata= */ null,

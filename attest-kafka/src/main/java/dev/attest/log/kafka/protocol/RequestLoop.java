@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestLoop implements ThreadSupervisor.Job {
     /**
      * @param connectionIndex 0 for a request that is answered at once; any other is kept away from those
-     * @param timeoutMs does not include the time behind other requests that the broker answers
+     * @param timeoutMs does not include the time behind other requests that the broker answers, and grows for a slow broker
      * @param isRepeatable whether a request is sent again after a transient error
      */
     public record Policy(int connectionIndex, long timeoutMs, boolean isRepeatable) {
@@ -210,7 +210,7 @@ public final class RequestLoop implements ThreadSupervisor.Job {
         long deadlineMs = Long.MAX_VALUE;
         Map<Destination, List<Call<?, ?>>> batches = new LinkedHashMap<>();
         for (Call<?, ?> call : calls) {
-            if (nowMs >= call.deadlineMs) {
+            if (nowMs >= call.deadlineMs && !call.extendDeadline(connections, nowMs)) {
                 call.result.completeExceptionally(new TimeoutException(
                         "no answer from Kafka within " + call.policy.timeoutMs() + " ms: "
                                 + call.describeDelay(connections),
@@ -257,6 +257,7 @@ public final class RequestLoop implements ThreadSupervisor.Job {
         final Policy policy;
         final RequestType<I, O> type;
         final I input;
+        final long startMs = BrokerConnections.getNowMs();
         long deadlineMs;
         Node connection = Node.noNode();
         boolean isInFlight;
@@ -271,9 +272,19 @@ public final class RequestLoop implements ThreadSupervisor.Job {
             this.policy = policy;
             this.type = type;
             this.input = input;
-            long nowMs = BrokerConnections.getNowMs();
-            deadlineMs = nowMs + policy.timeoutMs();
-            retryAtMs = type.selectSendTimeMs(input, nowMs);
+            deadlineMs = startMs + policy.timeoutMs();
+            retryAtMs = type.selectSendTimeMs(input, startMs);
+        }
+
+        /**
+         * Allows for a handshake and a request at the broker's measured latency, and returns whether time is left. The caller
+         * would otherwise repeat the call, or ask every other broker.
+         */
+        boolean extendDeadline(BrokerConnections connections, long nowMs) {
+            if (!connection.isEmpty()) {
+                deadlineMs = Math.max(deadlineMs, startMs + 2 * connections.getExpectedWaitMs(connection));
+            }
+            return nowMs < deadlineMs;
         }
 
         /** A call for any broker has no connection while all are busy. */
