@@ -53,7 +53,8 @@ public final class BrokerLatencies {
         }
 
         synchronized BrokerStatus getStatus(long nowMs) {
-            return new BrokerStatus(nowMs < waitExpiryMs ? waitMs : 0, nowMs < overdueExpiryMs, nowMs - responseMs);
+            return new BrokerStatus(
+                    nowMs < waitExpiryMs ? waitMs : 0, nowMs < overdueExpiryMs, expectedWaitMs > 0, nowMs - responseMs);
         }
     }
 
@@ -78,6 +79,10 @@ public final class BrokerLatencies {
     public long getExpectedWaitMs(int brokerId) {
         Broker broker = brokers.get(brokerId);
         return broker == null ? 0 : broker.expectedWaitMs;
+    }
+
+    public boolean isOverdue(int brokerId, long nowMs) {
+        return findBroker(brokerId).getStatus(nowMs).isOverdue();
     }
 
     /** Implements {@link Log#getBrokerStatuses}. Bootstrap servers, which have negative IDs, are omitted. */

@@ -195,7 +195,7 @@ final class BrokerProbe {
         return ids;
     }
 
-    /** Brokers that are as slow as before are asked rarely, and only the slowest, because an overload makes all of them late. */
+    /** Of the brokers that are as slow as before, only the slowest is asked, rarely, and only while another is prompt. */
     private void probeLateBrokers(Map<Integer, BrokerStatus> statuses, long nowMs) {
         statuses.forEach((id, status) -> {
             if (status.isOverdue()) {
@@ -207,7 +207,8 @@ final class BrokerProbe {
                 findBroker(id).overdueSinceMs = Long.MAX_VALUE;
             }
         });
-        if (nowMs - slowBrokerProbeMs >= maxIntervalMs) {
+        if (nowMs - slowBrokerProbeMs >= maxIntervalMs
+                && !statuses.values().stream().allMatch(BrokerStatus::isSlow)) {
             statuses.entrySet().stream()
                     .filter(entry ->
                             entry.getValue().waitMs() > 0 && !entry.getValue().isOverdue())
@@ -235,7 +236,8 @@ final class BrokerProbe {
                 .filter(entry -> !brokers.containsKey(entry.getKey())
                         || !findBroker(entry.getKey()).isUnanswered())
                 .min(Comparator.<Map.Entry<Integer, BrokerStatus>, Boolean>comparing(
-                                entry -> entry.getValue().waitMs() > 0)
+                                entry -> entry.getValue().waitMs() > 0
+                                        || entry.getValue().isSlow())
                         .thenComparingLong(entry -> entry.getValue().responseAgeMs()))
                 .ifPresent(entry -> {
                     comparisonMs = nowMs;

@@ -63,6 +63,6 @@ final class IsolationDetector {
     }
 
     private void sendProbe(TopicPartition partition) {
-        var unused = context.log().getStableOffset(partition);
+        var unused = context.log().getReportedStableOffset(partition);
     }
 }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.control.WireWriter;
 import dev.attest.control.WorkerId;
 import dev.attest.runtime.Speed;
 import dev.attest.runtime.Stall;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.TransferProgress;
 import dev.attest.store.error.CorruptionException;
 import dev.attest.store.error.UnsupportedFormatException;
+import dev.attest.store.io.TaggedFields;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -183,5 +186,22 @@ class WireFormatTest {
                 List.of());
 
         assertThat(LeaderHeartbeat.decode(expected.encode())).isEqualTo(expected);
+    }
+
+    @Test
+    void probedTasksOfAnOlderCoordinatorNameNoBrokers() {
+        WireWriter writer = new WireWriter(FeatureLevel.LEVEL_4.getFormatVersion());
+        writer.writeTagged(
+                TaggedFields.Tag.createOptional(1),
+                field -> field.writeList(List.of(7), task -> field.writeLong(task)));
+        byte[] payload = writer.writeList(List.of(WORKER), writer::writeWorker)
+                .writeLong(1)
+                .writeLong(2)
+                .writeLong(3)
+                .toByteArray();
+
+        assertThat(LeaderHeartbeat.decode(new ControlRecord.LeaderHeartbeatRecord(payload))
+                        .probedTasks())
+                .containsExactly(new ProbedTask(7, List.of(), List.of()));
     }
 }

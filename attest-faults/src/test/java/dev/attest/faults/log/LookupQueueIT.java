@@ -3,7 +3,6 @@ package dev.attest.faults.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.config.AttestConfig;
-import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
@@ -22,7 +21,6 @@ class LookupQueueIT {
     private static final long RESPONSE_DELAY_MS = 1_000;
 
     @Test
-    @KnownBug("the second lookup was sent before the first one's response")
     void lookupDoesNotWaitForTheResponseToAnother(@TempDir Path directory) {
         try (LocalCluster real = LocalCluster.start(directory, 1, BrokerOptions.createForTests());
                 VirtualCluster cluster =

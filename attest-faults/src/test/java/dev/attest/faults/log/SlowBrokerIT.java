@@ -4,6 +4,7 @@ import static dev.attest.harness.cluster.ClusterAdmin.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.config.AttestConfig;
 import dev.attest.faults.chaos.ProxiedCluster;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.proxy.ProxyRule;
@@ -11,12 +12,14 @@ import dev.attest.log.CoordinatorMap;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.kafka.KafkaLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -94,6 +97,55 @@ class SlowBrokerIT {
 
         assertThat(log.getTraffic().get("request").receivedBytes() - startBytes)
                 .isBetween(1L, (long) partitionCount * minBytesPerPartition);
+    }
+
+    /** The handshake has shown the broker's latency, which is six times the request timeout. */
+    @Test
+    void newClientRepeatsNoRequestOfASlowBroker() {
+        fixture.settings.put("request.timeout.ms", 250);
+        fixture.settings.put("socket.connection.setup.timeout.max.ms", (int) TIMEOUT.toMillis());
+        AtomicInteger lookupCount = new AtomicInteger();
+        brokers.proxy().setResponseDelayMs(1_500);
+        try (ProxyRule unused = countRequests(ApiKeys.LIST_OFFSETS, lookupCount);
+                Log log = KafkaLog.connect(AttestConfig.of(fixture.settings), fixture.topics.applicationId())) {
+            assertThat(log.getReportedStableOffset(fixture.getInput(0))).succeedsWithin(TIMEOUT);
+        }
+
+        assertThat(lookupCount.get())
+                .as("one request, and one for a busy machine")
+                .isBetween(1, 2);
+    }
+
+    @Test
+    void responsesThatAreAsSlowAsBeforeCauseNoProbes() {
+        fixture.settings.put("request.timeout.ms", (int) TIMEOUT.toMillis());
+        AtomicInteger probeCount = new AtomicInteger();
+        try (Log log = KafkaLog.connect(AttestConfig.of(fixture.settings), fixture.topics.applicationId())) {
+            fixture.waitFor(log.getReportedStableOffset(fixture.getInput(0)));
+            brokers.proxy().setResponseDelayMs(1_200);
+            fixture.waitFor(log.getReportedStableOffset(fixture.getInput(0)));
+            long startNanos = System.nanoTime();
+            try (ProxyRule unused = countRequests(ApiKeys.METADATA, probeCount)) {
+                for (int count = 0; count < 4; count++) {
+                    fixture.waitFor(log.getReportedStableOffset(fixture.getInput(0)));
+                }
+            }
+
+            long periodCount =
+                    1 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() / 2;
+            assertThat((long) probeCount.get())
+                    .as("one probe in each period of 2 s, and the two other sources once")
+                    .isLessThanOrEqualTo(periodCount + 2);
+        }
+    }
+
+    private static ProxyRule countRequests(ApiKeys api, AtomicInteger count) {
+        return brokers.proxy()
+                .addRule(
+                        ProxyRule.Action.HOLD_REQUEST,
+                        request -> request.apiKey() == api
+                                && request.clientId().contains("-request-")
+                                && count.incrementAndGet() < 0);
     }
 
     @Test

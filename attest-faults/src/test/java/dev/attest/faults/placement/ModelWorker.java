@@ -261,13 +261,15 @@ final class ModelWorker extends Loop {
     private SortedMap<Integer, BrokerStatus> getBrokerStatuses() {
         SortedMap<Integer, BrokerStatus> statuses = new TreeMap<>();
         for (int broker = 0; broker < application.brokerCount; broker++) {
-            statuses.put(broker, new BrokerStatus(0, false, getNowMs() - cutTimesMs.getOrDefault(broker, getNowMs())));
+            statuses.put(
+                    broker,
+                    new BrokerStatus(0, false, false, getNowMs() - cutTimesMs.getOrDefault(broker, getNowMs())));
         }
         copies.forEach((partition, copy) -> {
             int leader = application.getLeader(partition);
             long waitMs = getNowMs() - Math.min(stalledSinceMs, cutTimesMs.getOrDefault(leader, getNowMs()));
             if (copy.claim != null && waitMs >= BrokerLatencies.MIN_WAIT_MS) {
-                statuses.put(leader, new BrokerStatus(waitMs, true, waitMs));
+                statuses.put(leader, new BrokerStatus(waitMs, true, false, waitMs));
             }
         });
         return statuses;

@@ -196,6 +196,18 @@ class UnreachableBrokerTest {
                 .isLessThan(countProbesDuringAnOutage(BROKER_COUNT) * 3 / 2);
     }
 
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void witnessesAskOnlyForTheBrokersOfTheStalledTasks(int seed) {
+        ModelApplication application = startApplication(seed, 6, 1);
+        application.brokerCount = 66;
+        cutOff(application, application.getOwner(1), 1);
+
+        assertThat(application.waitUntil(() -> canEveryTaskAdvance(application)))
+                .isLessThan(2_000);
+        assertThat(application.probeCount).isLessThan(application.brokerCount);
+    }
+
     private static int countProbesDuringAnOutage(int brokerCount) {
         ModelApplication application = startApplication(1, 3, 1);
         application.brokerCount = brokerCount;

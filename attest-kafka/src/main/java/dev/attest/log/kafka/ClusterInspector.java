@@ -53,6 +53,7 @@ final class ClusterInspector {
     private static final RequestLoop.Policy BROKER_POLICY = new RequestLoop.Policy(0, 1_000, true);
 
     private final RequestLoop loop;
+    private final BrokerVersions brokerVersions = new BrokerVersions(this::getBrokerFeatures);
 
     ClusterInspector(RequestLoop loop) {
         this.loop = loop;
@@ -77,7 +78,7 @@ final class ClusterInspector {
         var metadata = getMetadata(List.of(ClusterState.TRANSACTION_LOG));
         var brokers = metadata.thenApply(response -> List.copyOf(response.brokers()));
         var features = getFeatures(Route.ANY_BROKER, loop.getDefaultPolicy());
-        var brokerFeatures = brokers.thenCompose(this::getBrokerFeatures);
+        var brokerFeatures = brokers.thenCompose(brokerVersions::fetchVersions);
         var topics = describeTopics(
                 Stream.concat(topicNames.stream(), Stream.of(ClusterState.TRANSACTION_LOG))
                         .toList(),
@@ -241,14 +242,8 @@ final class ClusterInspector {
     }
 
     /** Skips a broker that does not respond: a dead broker must not delay a worker's start. */
-    private CompletableFuture<NavigableMap<Integer, ApiVersionsResponseData>> getBrokerFeatures(List<Node> brokers) {
-        Map<Integer, CompletableFuture<Optional<ApiVersionsResponseData>>> versions = new HashMap<>();
-        for (Node broker : brokers) {
-            versions.put(
-                    broker.id(),
-                    Futures.ignoreError(getFeatures(connections -> broker, BROKER_POLICY), TimeoutException.class));
-        }
-        return Futures.collectValues(versions);
+    private CompletableFuture<Optional<ApiVersionsResponseData>> getBrokerFeatures(Node broker) {
+        return Futures.ignoreError(getFeatures(connections -> broker, BROKER_POLICY), TimeoutException.class);
     }
 
     private CompletableFuture<ApiVersionsResponseData> getFeatures(Route route, RequestLoop.Policy policy) {

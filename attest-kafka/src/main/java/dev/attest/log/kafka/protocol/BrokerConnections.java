@@ -4,6 +4,7 @@ import dev.attest.log.BrokerLatencies;
 import dev.attest.log.SilenceTimer;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -95,7 +96,7 @@ public final class BrokerConnections implements AutoCloseable {
                 nextRoutingCheckMs = response.receivedTimeMs() + ROUTING_CHECK_INTERVAL_MS;
                 Set<Errors> errors = response.responseBody().errorCounts().keySet();
                 routingErrorCount = Collections.disjoint(errors, ROUTING_ERRORS) ? 0 : routingErrorCount + 1;
-                needsReconnect = routingErrorCount > 1
+                needsReconnect |= routingErrorCount > 1
                         || (response.receivedTimeMs() >= suspectFromMs
                                 && canBeFromDeposedLeader(response.responseBody()));
             }
@@ -209,18 +210,37 @@ public final class BrokerConnections implements AutoCloseable {
         return firstId;
     }
 
-    /** Prefers an open connection to a broker that is not slow. */
+    /** Prefers an open connection to a broker that is not slow. If all are busy, it returns one that can take more connections. */
     @Nullable
     Node findIdleBroker() {
         long nowMs = getNowMs();
         Node broker = client.leastLoadedNode(nowMs).node();
-        if (broker == null || getExpectedWaitMs(broker) == 0) {
+        if (broker == null) {
+            return refresher.fetchNodes().stream()
+                    .filter(other -> isBusy(other) && !isOverdue(other))
+                    .min(Comparator.comparingLong(this::getExpectedWaitMs))
+                    .orElse(null);
+        } else if (getExpectedWaitMs(broker) == 0) {
             return broker;
         }
         return refresher.fetchNodes().stream()
                 .filter(other -> getExpectedWaitMs(other) == 0 && client.isReady(other, nowMs))
                 .findFirst()
                 .orElse(broker);
+    }
+
+    /** Returns whether {@code connection} has a request in flight. */
+    boolean isBusy(Node connection) {
+        return client.hasInFlightRequests(connection.idString()) && versions.get(connection.idString()) != null;
+    }
+
+    boolean isReady(Node connection) {
+        return client.isReady(connection, getNowMs());
+    }
+
+    /** See {@link dev.attest.log.BrokerStatus#isOverdue}. */
+    boolean isOverdue(Node broker) {
+        return latencies.isOverdue(broker.id(), getNowMs());
     }
 
     /** See {@link BrokerLatencies#getExpectedWaitMs}. */
@@ -351,7 +371,7 @@ public final class BrokerConnections implements AutoCloseable {
         Connection connection = findConnection(broker);
         connection.responseDeadlineMs = nowMs + waitMs + SILENCE_TIMEOUT_MS;
         connection.wait.start(connection.responseDeadlineMs, SILENCE_TIMEOUT_MS);
-        silence.expectResponse(nowMs + waitMs);
+        silence.expectResponse(nowMs + waitMs + getExpectedWaitMs(broker));
         long timeoutMs = Math.max(connection.timeout.startRequest(nowMs), getExpectedWaitMs(broker));
         int totalTimeoutMs = (int) Math.min(Integer.MAX_VALUE, waitMs + timeoutMs);
         client.send(
@@ -370,10 +390,18 @@ public final class BrokerConnections implements AutoCloseable {
                         silence.recordResponse(response.receivedTimeMs());
                     }
                     connection.checkRouting(response);
+                    if (connection.needsReconnect) {
+                        reconnectBroker(broker.id());
+                    }
                     handler.onComplete(response);
                 }),
                 nowMs);
         writeRequest(broker.idString());
+    }
+
+    /** A connection that carries only descriptions cannot notice that it has reached another broker. */
+    private void reconnectBroker(int brokerId) {
+        connections.values().forEach(connection -> connection.needsReconnect |= connection.brokerId == brokerId);
     }
 
     /** Saves the poll in which the selector would find that the socket is writable. It writes any remainder. */

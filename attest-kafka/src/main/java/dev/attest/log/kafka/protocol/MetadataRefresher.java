@@ -52,6 +52,9 @@ final class MetadataRefresher extends ManualMetadataUpdater {
 
     private static final long PROBE_PERIOD_MS = 2_000;
 
+    /** Lengthens the period while all brokers are slow. */
+    private static final int PERIOD_PER_RETRY_INTERVAL = 4;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Metadata metadata;
@@ -183,7 +186,7 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     private long computeProbeIntervalMs(long nowMs) {
         return isProbeRequested
                 ? Math.min(MAX_PROBE_INTERVAL_MS, (long) (PROBE_BACKOFF_FRACTION * (nowMs - firstProbeRequestMs)))
-                : PROBE_PERIOD_MS;
+                : Math.max(PROBE_PERIOD_MS, PERIOD_PER_RETRY_INTERVAL * sharedList.getRetryIntervalMs());
     }
 
     /** Treats another client's answer like that of an own probe. */

@@ -2,10 +2,12 @@ package dev.attest.log.kafka.protocol;
 
 import dev.attest.log.ThreadSupervisor;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -31,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestLoop implements ThreadSupervisor.Job {
     /**
-     * @param connectionIndex 0 for a request that is answered at once; any other is kept away from those
+     * @param connectionIndex 0 for a request that is answered at once, which can use any of the {@link LookupConnections}; any
+     *     other is kept away from those
      * @param timeoutMs does not include the time behind other requests that the broker answers, and grows for a slow broker
      * @param isRepeatable whether a request is sent again after a transient error
      */
@@ -209,6 +212,7 @@ public final class RequestLoop implements ThreadSupervisor.Job {
     private long sendRequests(BrokerConnections connections, long nowMs) {
         long deadlineMs = Long.MAX_VALUE;
         Map<Destination, List<Call<?, ?>>> batches = new LinkedHashMap<>();
+        Set<Destination> pending = new HashSet<>();
         for (Call<?, ?> call : calls) {
             if (nowMs >= call.deadlineMs && !call.extendDeadline(connections, nowMs)) {
                 call.result.completeExceptionally(new TimeoutException(
@@ -222,7 +226,9 @@ public final class RequestLoop implements ThreadSupervisor.Job {
             deadlineMs = Math.min(deadlineMs, call.deadlineMs);
             if (call.retryAtMs > nowMs) {
                 deadlineMs = Math.min(deadlineMs, call.retryAtMs);
-            } else if (!call.isInFlight) {
+            } else if (call.isInFlight) {
+                pending.add(new Destination(call.connection.idString(), call.type));
+            } else {
                 Node connection = call.findConnection(connections);
                 if (connection == null) {
                     deadlineMs = Math.min(deadlineMs, nowMs + MetadataRefresher.RETRY_INTERVAL_MS);
@@ -234,7 +240,18 @@ public final class RequestLoop implements ThreadSupervisor.Job {
             }
         }
         calls.removeIf(call -> call.result.isDone());
-        batches.values().forEach(batch -> batch.get(0).sendBatch(batch, connections));
+        for (Map.Entry<Destination, List<Call<?, ?>>> entry : batches.entrySet()) {
+            // Calls of one type wait for each other, so that a slower broker gets larger requests instead of more.
+            List<Call<?, ?>> batch = entry.getValue();
+            Call<?, ?> oldest = batch.get(0);
+            if (pending.contains(entry.getKey()) || !oldest.trySend(batch, connections, nowMs)) {
+                long openMs = oldest.startMs + LookupConnections.OPEN_DELAY_MS;
+                deadlineMs = nowMs < openMs ? Math.min(deadlineMs, openMs) : deadlineMs;
+                if (connections.isOverdue(oldest.connection)) {
+                    batch.forEach(call -> call.route.handleDelay());
+                }
+            }
+        }
         return deadlineMs;
     }
 
@@ -322,13 +339,21 @@ public final class RequestLoop implements ThreadSupervisor.Job {
             }
         }
 
-        /** {@code candidates} start with this call, and have its type and connection. */
-        @SuppressWarnings("unchecked")
-        void sendBatch(List<Call<?, ?>> candidates, BrokerConnections connections) {
-            if (!connections.connect(connection)) {
-                candidates.forEach(call -> call.route.handleDelay());
-                return;
+        /** Returns false if no connection is ready. See {@link #sendBatch}. */
+        boolean trySend(List<Call<?, ?>> candidates, BrokerConnections connections, long nowMs) {
+            Node target = policy.connectionIndex() == 0
+                    ? LookupConnections.selectConnection(connections, connection, nowMs - startMs)
+                    : connection;
+            boolean isReady = connections.connect(target);
+            if (isReady) {
+                sendBatch(candidates, target, connections);
             }
+            return isReady;
+        }
+
+        /** {@code candidates} start with this call, and have its type and broker. {@code target} is ready. */
+        @SuppressWarnings("unchecked")
+        void sendBatch(List<Call<?, ?>> candidates, Node target, BrokerConnections connections) {
             Predicate<I> filter = type.createFilter(input);
             List<Call<I, O>> batch = candidates.stream()
                     .map(call -> (Call<I, O>) call)
@@ -345,7 +370,7 @@ public final class RequestLoop implements ThreadSupervisor.Job {
             }
             batch.forEach(call -> call.isInFlight = true);
             connections.send(
-                    connection,
+                    target,
                     request,
                     response -> actions.add(unused -> handleResponse(batch, inputs, response, connections)));
         }

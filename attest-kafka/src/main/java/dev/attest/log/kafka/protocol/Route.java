@@ -21,7 +21,7 @@ public interface Route {
         return "";
     }
 
-    /** The broker cannot take the request yet. */
+    /** The broker cannot take the request yet, and may have failed. */
     default void handleDelay() {}
 
     /** The request failed, and may be sent again. */
