@@ -102,8 +102,8 @@ final class ProgressWatch {
         // An owner that acquires its task again and again has not advanced.
         if (!Objects.equals(committed, activity.committed()) && !(isOwner && activity.committed() == null)) {
             committed = activity.committed();
-            // Commits that take as long as the previous one are no stall. Without a lag, the task was idle instead.
-            long commitGapMs = measuredLag == 0 ? 0 : nowMs - Math.min(nowMs, committedMs);
+            // A standby expects the next commit to take as long as this one, unless the task was idle.
+            long commitGapMs = isOwner || measuredLag == 0 ? 0 : nowMs - Math.min(nowMs, committedMs);
             committedMs = nowMs;
             lookedUpMs = nowMs;
             lookup = null;
