@@ -21,7 +21,7 @@ Until a restarted worker had caught up, it wrote -1 into two of the JVM's flags 
 | [Three workers, results not checked, load average 70 to 150](restart-order.md#changes) | 3.24 s | 3.79 s |
 | [One worker, checked](failures-at-peak.md) | 3.8 s | 3.5 s |
 
-Identical runs of the first series differed by up to 1.6 times, so neither shows a gain. Undefined behaviour in every production process needs better evidence than that. The code is now in [experiments](../experiments/profiling-deferral/README.md). The removal was not timed again, so it may cost up to the first row's 0.5 s.
+Identical runs of the first series differed by up to 1.6 times, so neither shows a gain. Undefined behaviour in every production process needs better evidence than that. The code was removed. It [returned](profiling-deferral.md) once the reason for the missing gain was found.
 
 ## An option named a removed method
 

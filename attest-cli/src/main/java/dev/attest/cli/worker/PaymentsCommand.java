@@ -14,6 +14,7 @@ import dev.attest.config.LocalPaths;
 import dev.attest.control.FirstStartOptions;
 import dev.attest.runtime.Clock;
 import dev.attest.task.WorkerListener;
+import dev.attest.worker.WorkerStatus;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -22,6 +23,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -42,6 +45,7 @@ public final class PaymentsCommand implements Callable<Integer> {
     private static final String SNAPSHOT_STORE = "--snapshot-store";
     private static final String QUERY_PORT = "--query-port";
     private static final String QUERY_HOST = "--query-host";
+    private static final long RECOVERY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -154,14 +158,25 @@ public final class PaymentsCommand implements Callable<Integer> {
     public Integer call() {
         CompletableFuture<RunningWorker> startup = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handleShutdown(startup)));
-        try {
+        try (ProfilingDeferral unused = ProfilingDeferral.start()) {
             startup.complete(startWorker());
+            waitForRecovery(startup.join());
         } catch (RuntimeException | Error e) {
             startup.completeExceptionally(e);
             throw e;
         }
         startup.join().getTermination().exceptionally(error -> null).join();
         return ExitCodes.SUCCESS;
+    }
+
+    private static void waitForRecovery(RunningWorker worker) {
+        while (!worker.getTermination().isDone()) {
+            WorkerStatus status = worker.getStatus();
+            if (!ProfilingDeferral.isBeneficial(status.isResuming(), status.report().copies())) {
+                return;
+            }
+            LockSupport.parkNanos(RECOVERY_POLL_INTERVAL_NANOS);
+        }
     }
 
     private RunningWorker startWorker() {
