@@ -91,11 +91,12 @@ public final class ControlState implements ControlView {
                     replaceOwner(endpoint.worker(), record.offset(), changedPartitions);
                 }
             } else if (affected != null) {
+                List<Definition> memberDefinitions = roster.listDefinitions();
                 replaceRecord(affected, added != null, changedPartitions);
                 if (affected.value() instanceof Identity) {
                     identityEpoch = record.leaderEpoch().orElse(batch.next().leaderEpoch());
                 }
-                if (mayChangeAgreement(affected.value())) {
+                if (mayChangeAgreement(affected.value()) || !memberDefinitions.equals(roster.listDefinitions())) {
                     updateAgreement(record.offset());
                 }
             }
@@ -272,9 +273,7 @@ public final class ControlState implements ControlView {
     }
 
     private static boolean mayChangeAgreement(ControlRecord record) {
-        return record instanceof Identity
-                || record instanceof ControlRecord.Proposal
-                || record instanceof ControlRecord.Member;
+        return record instanceof Identity || record instanceof ControlRecord.Proposal;
     }
 
     private void updateAgreement(long offset) {

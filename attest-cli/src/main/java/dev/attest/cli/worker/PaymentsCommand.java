@@ -172,7 +172,8 @@ public final class PaymentsCommand implements Callable<Integer> {
     private static void waitForRecovery(RunningWorker worker) {
         while (!worker.getTermination().isDone()) {
             WorkerStatus status = worker.getStatus();
-            if (!ProfilingDeferral.isBeneficial(status.isResuming(), status.report().copies())) {
+            if (!ProfilingDeferral.isBeneficial(
+                    status.isResuming(), status.report().copies())) {
                 return;
             }
             LockSupport.parkNanos(RECOVERY_POLL_INTERVAL_NANOS);

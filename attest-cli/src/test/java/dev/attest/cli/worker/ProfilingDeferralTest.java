@@ -61,7 +61,8 @@ class ProfilingDeferralTest {
         CopyReport replaying = createReport(PhaseName.RESTORING, 0);
 
         assertThat(ProfilingDeferral.isBeneficial(true, List.of())).isTrue();
-        assertThat(ProfilingDeferral.isBeneficial(false, List.of(running, replaying))).isTrue();
+        assertThat(ProfilingDeferral.isBeneficial(false, List.of(running, replaying)))
+                .isTrue();
         assertThat(ProfilingDeferral.isBeneficial(false, List.of(running))).isFalse();
         assertThat(ProfilingDeferral.isBeneficial(false, List.of(replaying))).isFalse();
     }
@@ -91,7 +92,8 @@ class ProfilingDeferralTest {
                         HotLoop.class.getName())
                 .redirectErrorStream(true)
                 .start();
-        String[] outputs = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).split(SEPARATOR, -1);
+        String[] outputs =
+                new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).split(SEPARATOR, -1);
         assertThat(outputs).hasSize(2);
         return outputs;
     }
