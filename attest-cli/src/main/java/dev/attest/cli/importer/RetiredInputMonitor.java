@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Checks the application's {@link RetiredInput} while this worker runs task 0. It ends if there is none. */
+/** Checks the application's {@link RetiredInput} while this worker runs task 0. */
 public final class RetiredInputMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(RetiredInputMonitor.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
@@ -42,7 +42,8 @@ public final class RetiredInputMonitor {
         for (boolean isFinished = false; !isFinished; ) {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             try {
-                isFinished = runsFirstTask() && monitorInput();
+                // The first Kafka client of monitorInput takes 0.6 s of CPU time from the tasks that have just arrived.
+                isFinished = runsFirstTask() && readRetiredInput().isPresent() && monitorInput();
             } catch (RuntimeException e) {
                 if (runsFirstTask() && System.nanoTime() - nextWarningNanos >= 0) {
                     nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
