@@ -5,7 +5,6 @@ import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.Stall;
 import dev.attest.runtime.WorkerSettings;
-import dev.attest.store.JobPause;
 import dev.attest.store.SweepBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +38,8 @@ public final class CommitCycle implements AutoCloseable {
     /** After a seal, the producer's thread encodes and sends the batches in about this time. */
     private static final long SEND_PAUSE_MS = 8;
 
-    private static final long MAX_PAUSE_MS = 60;
+    /** An acquisition that takes longer does not wait for the core. */
+    private static final long MAX_ACQUISITION_PAUSE_MS = 400;
 
     /** The states follow each other in this order. A seal starts the next cycle in one of them. */
     private enum State {
@@ -58,7 +58,6 @@ public final class CommitCycle implements AutoCloseable {
     private final Scheduling scheduling;
     private final Clock clock;
     private final long intervalMs;
-    private final JobPause jobPause;
     private final CommitTrace trace;
     private final Committer committer;
     private final FetchPolicy fetchPolicy;
@@ -72,7 +71,8 @@ public final class CommitCycle implements AutoCloseable {
     private long writerDeadlineMs;
     private long fetchAtMs;
     private long fetchEndMs;
-    private long pauseEndMs = Long.MIN_VALUE;
+    private long sendEndMs = Long.MIN_VALUE;
+    private long acquisitionEndMs = Long.MIN_VALUE;
     private long processingEndMs;
     private long stepStartMs;
     private long processingMs;
@@ -83,9 +83,7 @@ public final class CommitCycle implements AutoCloseable {
             WorkerSettings settings,
             Scheduling scheduling,
             Clock clock,
-            CommitListener listener,
-            JobPause jobPause) {
-        this.jobPause = jobPause;
+            CommitListener listener) {
         this.sessions = sessions;
         this.inputReader = inputReader;
         this.scheduling = scheduling;
@@ -126,6 +124,7 @@ public final class CommitCycle implements AutoCloseable {
     /** Notes that the acquisition of a task has begun. */
     public void expectTask(int partition) {
         arrivals.startAcquisition(partition, scheduling.getNowMs());
+        acquisitionEndMs = scheduling.getNowMs() + MAX_ACQUISITION_PAUSE_MS;
         sessions.recordAcquisition();
         Session session = getReadySession();
         if (session != null) {
@@ -180,6 +179,12 @@ public final class CommitCycle implements AutoCloseable {
         committer.clearStall();
     }
 
+    /** Returns for how long results wait for this worker's other threads: those of a commit or of an acquisition. */
+    public long computeUrgentMs() {
+        long nowMs = scheduling.getNowMs();
+        return Math.max(nowMs, Math.max(sendEndMs, acquisitionEndMs)) - nowMs;
+    }
+
     /** Precedes a step of all tasks. */
     public void startStep() {
         stepStartMs = scheduling.getNowMs();
@@ -187,11 +192,6 @@ public final class CommitCycle implements AutoCloseable {
         if (isFetchPending() && fetch.isDone()) {
             state = State.PROCESSING;
             fetchEndMs = stepStartMs;
-            // Background jobs keep at least a third of each interval.
-            pauseEndMs = fetchPolicy.permitsDeferral()
-                    ? stepStartMs + Math.min(MAX_PAUSE_MS, 2 * intervalMs / 3)
-                    : stepStartMs;
-            jobPause.pauseJobs(pauseEndMs - stepStartMs);
         }
     }
 
@@ -205,9 +205,6 @@ public final class CommitCycle implements AutoCloseable {
             processingMs += scheduling.getNowMs() - stepStartMs;
         } else if (state == State.PROCESSING) {
             finishInput();
-            if (committer.getStagedTasks().isEmpty()) {
-                jobPause.pauseJobs(0);
-            }
             if (!fetchPolicy.permitsDeferral()) {
                 // A task may wait in pollDeferredInput.
                 scheduling.scheduleStep(0);
@@ -273,16 +270,9 @@ public final class CommitCycle implements AutoCloseable {
             tasks.forEach(arrivals.getTasks()::remove);
         }
         boolean hasStarted = committer.startTransaction(tasks, session, /* isSpare= */ false, writerWaitMs);
-        shortenPause();
+        sendEndMs = clock.getMonotonicMs() + SEND_PAUSE_MS;
         // A task that waits for its seal has resumed the fetches.
         return wasFull || !hasStarted || !isDeferred;
-    }
-
-    private void shortenPause() {
-        long nowMs = clock.getMonotonicMs();
-        if (nowMs + SEND_PAUSE_MS < pauseEndMs) {
-            jobPause.pauseJobs(SEND_PAUSE_MS);
-        }
     }
 
     private void finishCycle(long nowMs) {

@@ -39,6 +39,9 @@ final class TaskLoop extends Loop {
     /** Repairs a lost or expired copy of the offsets of idle tasks. */
     private static final long OFFSET_REPUBLISH_INTERVAL_MS = 15_000;
 
+    /** The longest pause of background jobs for one step. */
+    private static final long STEP_PAUSE_MS = 60;
+
     private final WorkerContext context;
     private final RandomGenerator random;
     private final BooleanSupplier isClosing;
@@ -46,6 +49,7 @@ final class TaskLoop extends Loop {
     private final CommitMemory ownerMemory;
     private final CommitMemory standbyMemory;
     private final WarmUp warmUp;
+    private final JobPacer jobPacer;
     private final LogReader inputReader;
     private final LogReader changelogReader;
     private final Queue<HostedTask> arrivals = new ConcurrentLinkedQueue<>();
@@ -82,8 +86,8 @@ final class TaskLoop extends Loop {
                 context.settings(),
                 this,
                 context.clock(),
-                context.listener(),
-                context.directory().createJobPause());
+                context.listener());
+        jobPacer = new JobPacer(context.directory().createJobPause(), getNowMs());
         scheduler = new TaskScheduler(this, this::updateTime, cycle::isFull);
     }
 
@@ -111,9 +115,15 @@ final class TaskLoop extends Loop {
             tasks.add(hosted);
             scheduler.addEntry(hosted);
         }
+        // A backlog or a restore needs the jobs' results, and its throughput matters more than one commit's latency.
+        boolean pausesJobs = hasRunningTask() && !scheduler.hasBacklog();
+        jobPacer.pauseJobs(pausesJobs ? STEP_PAUSE_MS : 0, getNowMs());
         cycle.poll();
         stepTasks();
         pollCommitCycle();
+        if (pausesJobs) {
+            jobPacer.pauseJobs(cycle.computeUrgentMs(), updateTime());
+        }
         publishOffsets();
         if (cycle.getStalledSinceMs() < getNowMs() - context.settings().failureTimeoutMs() && !hasTaskToCommit()) {
             cycle.clearStall();
@@ -257,8 +267,8 @@ final class TaskLoop extends Loop {
             if (!task.isEventDriven()) {
                 joinNextStep();
             }
-            if (task.holdsClaim() && !task.isRunning()) {
-                // The first commit after an acquisition must not wait for a fetch.
+            if (task.holdsClaim() && !task.isRunning() && !hasRunningTask()) {
+                // No commit is due that would end a deferral. Beside running tasks, periodic fetches only cost CPU time.
                 cycle.resumeFetches();
             }
             if (updateTime() != startMs) {

@@ -99,6 +99,11 @@ final class TaskScheduler {
         }
     }
 
+    /** Returns whether a task waits to process input that is a backlog. */
+    boolean hasBacklog() {
+        return !Objects.requireNonNull(queuesByRole.get(Role.BACKLOG)).waiting.isEmpty();
+    }
+
     /** Runs one round, and returns whether a task still waits to process input. */
     boolean runRound(boolean areAllDue, boolean hasRunningTask) {
         restoreFactor = hasRunningTask ? 1 : UNSHARED_QUANTUM_FACTOR;

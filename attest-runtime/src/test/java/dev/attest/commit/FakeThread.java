@@ -64,8 +64,7 @@ final class FakeThread extends FakeHost implements Participant, CommitListener {
                         "app", "", "", 1, 0, INTERVAL_MS, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST),
                 this,
                 Clock.SYSTEM,
-                this,
-                durationMs -> {});
+                this);
     }
 
     private FakeWriter addWriter() {
