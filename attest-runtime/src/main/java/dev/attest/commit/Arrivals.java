@@ -34,6 +34,11 @@ final class Arrivals {
         tasks.add(task);
     }
 
+    /** Returns whether no task is being acquired or waits for its first commit. */
+    boolean isEmpty() {
+        return acquisitionStartsMs.isEmpty() && tasks.isEmpty();
+    }
+
     /** Returns a modifiable view. */
     Set<Participant> getTasks() {
         return tasks;

@@ -182,7 +182,8 @@ public final class CommitCycle implements AutoCloseable {
     /** Returns for how long results wait for this worker's other threads: those of a commit or of an acquisition. */
     public long computeUrgentMs() {
         long nowMs = scheduling.getNowMs();
-        return Math.max(nowMs, Math.max(sendEndMs, acquisitionEndMs)) - nowMs;
+        long endMs = arrivals.isEmpty() ? sendEndMs : Math.max(sendEndMs, acquisitionEndMs);
+        return Math.max(nowMs, endMs) - nowMs;
     }
 
     /** Precedes a step of all tasks. */
@@ -251,6 +252,7 @@ public final class CommitCycle implements AutoCloseable {
         }
         tasks.forEach(arrivals.getTasks()::remove);
         committer.startTransaction(tasks, session, /* isSpare= */ true, /* writerWaitMs= */ 0);
+        sendEndMs = clock.getMonotonicMs() + SEND_PAUSE_MS;
         return true;
     }
 

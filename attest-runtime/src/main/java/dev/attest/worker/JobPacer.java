@@ -7,8 +7,8 @@ import dev.attest.store.JobPause;
  * bucket limits the pauses, so that a thread without idle time cannot starve the jobs.
  */
 final class JobPacer {
-    /** Covers a failover, and the catch-up after it. */
-    static final long MAX_CREDIT_MS = 2_000;
+    /** Covers a failover, or the return of all tasks to a new JVM. */
+    static final long MAX_CREDIT_MS = 5_000;
 
     private static final double MAX_PAUSED_FRACTION = 0.5;
 

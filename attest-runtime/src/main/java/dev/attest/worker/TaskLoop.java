@@ -80,13 +80,7 @@ final class TaskLoop extends Loop {
                         random));
         ownerMemory = CommitMemory.createForOwners(context.directory()::isMemtableMemoryExhausted);
         standbyMemory = new CommitMemory(context.directory()::isMemtableMemoryExhausted);
-        cycle = new CommitCycle(
-                sessions,
-                inputReader,
-                context.settings(),
-                this,
-                context.clock(),
-                context.listener());
+        cycle = new CommitCycle(sessions, inputReader, context.settings(), this, context.clock(), context.listener());
         jobPacer = new JobPacer(context.directory().createJobPause(), getNowMs());
         scheduler = new TaskScheduler(this, this::updateTime, cycle::isFull);
     }
@@ -268,7 +262,8 @@ final class TaskLoop extends Loop {
                 joinNextStep();
             }
             if (task.holdsClaim() && !task.isRunning() && !hasRunningTask()) {
-                // No commit is due that would end a deferral. Beside running tasks, periodic fetches only cost CPU time.
+                // No commit is due that would end a deferral. Beside running tasks, periodic fetches only cost CPU
+                // time.
                 cycle.resumeFetches();
             }
             if (updateTime() != startMs) {

@@ -16,7 +16,7 @@ class JobPacerTest {
 
     @Test
     void threadWithoutIdleTimeLeavesHalfOfItToJobs() {
-        countPausedMs(10_000, /* requestedMs= */ 60);
+        countPausedMs(20_000, /* requestedMs= */ 60);
         assertThat(countPausedMs(10_000, /* requestedMs= */ 60)).isBetween(4_900L, 5_100L);
     }
 
@@ -24,7 +24,7 @@ class JobPacerTest {
     void idleTimeRestoresALimitedCredit() {
         countPausedMs(10_000, /* requestedMs= */ 60);
         assertThat(countPausedMs(600_000, /* requestedMs= */ 0)).isZero();
-        assertThat(countPausedMs(10_000, /* requestedMs= */ 60)).isBetween(6_900L, 7_100L);
+        assertThat(countPausedMs(30_000, /* requestedMs= */ 60)).isBetween(19_900L, 20_100L);
     }
 
     private long countPausedMs(long durationMs, long requestedMs) {

@@ -162,8 +162,7 @@ class ClaimRenewalTest {
                     public void onCommitPhase(CommitPhase phase, long durationMs) {
                         hasCommitted = true;
                     }
-                },
-                durationMs -> {});
+                });
         boolean isReleasing;
         boolean hasCommitted;
 
