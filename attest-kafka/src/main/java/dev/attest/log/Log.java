@@ -25,8 +25,11 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Long> append(TopicPartition partition, byte @Nullable [] key, byte @Nullable [] value);
 
-    /** Like {@link #append}, but need not wait for the replication of an earlier append, and so can overtake it. */
-    default CompletableFuture<Long> appendUnordered(TopicPartition partition, byte[] key, byte[] value) {
+    /**
+     * Like {@link #append}, but need not wait for the replication of an earlier append, and so can overtake it. A null {@code value}
+     * overtakes only other unordered appends.
+     */
+    default CompletableFuture<Long> appendUnordered(TopicPartition partition, byte[] key, byte @Nullable [] value) {
         return append(partition, key, value);
     }
 

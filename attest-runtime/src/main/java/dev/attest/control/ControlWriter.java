@@ -31,7 +31,7 @@ public record ControlWriter(
     private CompletableFuture<Long> appendValue(ControlRecord record, byte @Nullable [] value) {
         byte[] key = ControlCodec.encodeKey(record);
         // A claim has a new key, and its tombstone waits for the end of this append.
-        CompletableFuture<Long> offset = record instanceof ControlRecord.Claim && value != null
+        CompletableFuture<Long> offset = record instanceof ControlRecord.Claim
                 ? log.appendUnordered(partition, key, value)
                 : log.append(partition, key, value);
         onAppend.accept(record, offset);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
  */
 class AcquisitionRoundTripTest extends EvenLoadTestBase {
     private static final long ROUND_TRIP_MS = 40;
+    private static final long RELEASE_DELAY_MS = 1_400;
     private static final int FAULT_COUNT = 8;
 
     private final Map<Integer, Long> claimTimesMs = new HashMap<>();
@@ -43,6 +44,19 @@ class AcquisitionRoundTripTest extends EvenLoadTestBase {
         injectFaults(() -> getProcess(0).requestStop());
 
         assertRoundTripCounts(/* maxMedianToVerdict= */ 12);
+    }
+
+    @Test
+    void slowHandoverKeepsItsRegisteredPartitions() {
+        injectFaults(() -> {
+            List<SimulatedThread> threads = getProcess(0).getThreads();
+            SimulatedThread taskThread = threads.get(threads.size() - 1);
+            taskThread.pause();
+            scheduler.schedule(RELEASE_DELAY_MS, taskThread::resume);
+            getProcess(0).requestStop();
+        });
+
+        assertRoundTripCounts(/* maxMedianToVerdict= */ 12 + RELEASE_DELAY_MS / ROUND_TRIP_MS);
     }
 
     private void injectFaults(Runnable fault) {

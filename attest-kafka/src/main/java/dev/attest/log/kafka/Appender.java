@@ -58,6 +58,7 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
     private final RequestLoop.Policy policy;
     private final AtomicLong sendTimeMs = new AtomicLong(Long.MIN_VALUE);
     private volatile CompletableFuture<?> lastOrderedAppend = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> lastUnorderedOnFirstConnection = CompletableFuture.completedFuture(null);
     private long unorderedSendTimeMs = Long.MIN_VALUE;
     private boolean usesSecondConnection;
 
@@ -87,17 +88,22 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
         return result;
     }
 
-    /** Joins the unordered append that lingers, if any, and else avoids the connection with an unanswered append. */
-    synchronized CompletableFuture<Long> appendUnordered(int partition, byte[] key, byte[] value) {
-        if (BrokerConnections.getNowMs() >= unorderedSendTimeMs) {
-            usesSecondConnection = !lastOrderedAppend.isDone();
+    /**
+     * Joins the unordered append that lingers, if any, and else avoids the connection with an unanswered append. A tombstone follows
+     * the ordered appends.
+     */
+    synchronized CompletableFuture<Long> appendUnordered(int partition, byte[] key, byte @Nullable [] value) {
+        if (value == null && !lastOrderedAppend.isDone()) {
+            return append(partition, key, value);
         }
-        CompletableFuture<Long> offset = usesSecondConnection
-                ? send(getSecondPolicy(), partition, System.currentTimeMillis(), key, value)
-                        .thenApply(AppendResult::offset)
-                : append(partition, key, value);
+        if (BrokerConnections.getNowMs() >= unorderedSendTimeMs) {
+            usesSecondConnection = !lastOrderedAppend.isDone() || !lastUnorderedOnFirstConnection.isDone();
+        }
+        CompletableFuture<AppendResult> result = send(
+                usesSecondConnection ? getSecondPolicy() : policy, partition, System.currentTimeMillis(), key, value);
+        lastUnorderedOnFirstConnection = usesSecondConnection ? lastUnorderedOnFirstConnection : result;
         unorderedSendTimeMs = sendTimeMs.get();
-        return offset;
+        return result.thenApply(AppendResult::offset);
     }
 
     private RequestLoop.Policy getSecondPolicy() {

@@ -191,7 +191,7 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public CompletableFuture<Long> appendUnordered(TopicPartition partition, byte[] key, byte[] value) {
+    public CompletableFuture<Long> appendUnordered(TopicPartition partition, byte[] key, byte @Nullable [] value) {
         return Futures.translateFailure(
                 "append to " + partition,
                 () -> getAppender(partition.topic()).appendUnordered(partition.partition(), key, value));
@@ -300,7 +300,8 @@ public final class KafkaLog implements Log {
         Stream.of(topics.getControl(), changelog)
                 .distinct()
                 .forEach(partition -> getAppender(partition.topic()).openConnection(partition.partition()));
-        var unused = getOffsets(changelog);
+        // The audit's reads have a connection of their own, which a broker closes when it is idle.
+        var unused = getOffsets(changelog).thenCompose(range -> readBatches(changelog, range.end(), /* maxBytes= */ 1));
         fenceWarmUp.describeSession(
                 SessionIds.listProducerIds(sessionId).stream()
                         .map(topics::getTransactionalId)

@@ -32,6 +32,9 @@ public class ProducerWriter implements TransactionWriter {
     /** A transaction that began early and still has no records after this time is committed empty. */
     private static final long MAX_IDLE_MS = 1_000;
 
+    /** The same for an expected one. A slow acquisition would otherwise wait for that commit's markers, and register again. */
+    private static final long MAX_EXPECTED_IDLE_MS = 3_000;
+
     /** A transaction with records. */
     private record Commit(TransactionalProducer.Offsets offsets, long endNanos, boolean isNearLastEpoch) {}
 
@@ -233,7 +236,7 @@ public class ProducerWriter implements TransactionWriter {
         previousEndNanos = loop.getNowNanos();
         idleSinceNanos = previousEndNanos;
         // Beginning early costs a request, and a marker for each partition that is added in vain.
-        if (idleMs < getMaxIdleMs()
+        if (idleMs < limitIdleMs(MAX_IDLE_MS)
                 && 20L * turnCount * getProducer().getReplicationNanos() > TimeUnit.MILLISECONDS.toNanos(idleMs)
                 && 4 * newPartitions.size() < previousOffsets.size()) {
             readiness = new CompletableFuture<>();
@@ -248,7 +251,7 @@ public class ProducerWriter implements TransactionWriter {
                 .thenCompose(unused -> getProducer().begin(previousOffsets.keySet()))
                 .thenAccept(hasBegun -> {
                     if (hasBegun) {
-                        scheduleEmptyCommit();
+                        scheduleEmptyCommit(MAX_IDLE_MS);
                     }
                     idleSinceNanos = loop.getNowNanos();
                     markerQueue.recordBegin(commit, TimeUnit.NANOSECONDS.toMillis(idleSinceNanos - previousEndNanos));
@@ -270,7 +273,7 @@ public class ProducerWriter implements TransactionWriter {
                 .thenCompose(unused -> getProducer().tryBegin(partitions))
                 .thenAccept(hasBegun -> {
                     if (hasBegun) {
-                        scheduleEmptyCommit();
+                        scheduleEmptyCommit(MAX_EXPECTED_IDLE_MS);
                     }
                 });
     }
@@ -282,9 +285,9 @@ public class ProducerWriter implements TransactionWriter {
         return !numbers.isEmpty();
     }
 
-    private void scheduleEmptyCommit() {
+    private void scheduleEmptyCommit(long maxIdleMs) {
         long nowMs = loop.getNowMs();
-        emptyCommitMs = Math.min(emptyCommitMs, nowMs + getMaxIdleMs());
+        emptyCommitMs = Math.min(emptyCommitMs, nowMs + limitIdleMs(maxIdleMs));
         startTimer(
                 Math.max(0, emptyCommitMs - nowMs),
                 () -> commitRecords(new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs())));
@@ -305,8 +308,8 @@ public class ProducerWriter implements TransactionWriter {
                 .thenRun(() -> hasConfirmedMarkers = true);
     }
 
-    private long getMaxIdleMs() {
-        return Math.min(MAX_IDLE_MS, getProducer().getSettings().transactionTimeoutMs() / 4);
+    private long limitIdleMs(long maxIdleMs) {
+        return Math.min(maxIdleMs, getProducer().getSettings().transactionTimeoutMs() / 4);
     }
 
     /** Submits {@code call} after {@code delayMs}. A call that precedes it and uses the transaction cancels it. */
