@@ -23,6 +23,8 @@ The payments rules fix that hour. For a library's windows:
 
 Whether a record was accepted depends on the ID's records of the preceding window, and so on back to the topic's start. With a retention of about one window, those are deleted. Reading a second window where it is retained would remove nearly all cases. It doubles the first start's read, and begins near the log start, where retention can overtake the task and halt it. It was not built.
 
+No bounded lookback is exact. Let an ID recur every 0.6 windows: every second record is accepted, and only the first one ever written says which. Two topics that differ only in that deleted record have the same retained records and need opposite answers. A second window also turns some errors into accepted duplicates, whereas today's first record of an ID can only keep it for too long.
+
 ## A worker is paused during `recover repin` or `upgrade remove`
 
 No silence tells a pause from a kill. `reset` therefore [demands a statement](reset-of-paused-worker.md), because it deletes state. Doing so here would add an option to every recovery after a crash. No wrong result is known: a worker that returns is bound to its former topic IDs, or registers again.

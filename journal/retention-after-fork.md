@@ -9,3 +9,5 @@
 **Cost.** One fetch per unplaced copy and check.
 
 **Limit.** If a worker is away until the log start has passed its commit, no hash can show the fork. Its copy is deleted once the log has processed the same input, or rebuilt at once if the task is placed there.
+
+**Left to try.** The commits' timelines show such a fork for 16 further acquisitions, without any hash. But an operator's rewind or reseed leaves the same relation between the log and every standby, so a halt would follow each of those commands, and keeping the copies would double their disk space. A timeline would first have to record that an operator has started it. This was judged from the code, and not built.
