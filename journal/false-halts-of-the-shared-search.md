@@ -1,6 +1,6 @@
-# Two false halts of the search in shared outputs
+# Three false halts of the search in shared outputs
 
-**Found by** a review of the [index retention](truncated-output-indexes.md), and shown in the simulation. In both cases a broker restarts, and tasks halt for lost commits on an intact log.
+**Found by** a review of the [index retention](truncated-output-indexes.md), and shown in the simulation. In each case a broker restarts, and tasks halt for lost commits on an intact log.
 
 ## After an upgrade from 0.4.0
 
@@ -31,3 +31,15 @@
 **Tests.** `AddedOutputTest#outputThatIsAddedAgainAfterARollbackHaltsNoTask`, and `#lostCommitsInAnOutputThatIsAddedAgainHaltTheTask` for a real loss in the same history.
 
 **Cost.** Up to 12 integers in one control record for each acquisition. A list that 0.4.0 has written last has no offsets, so all its producers count, as before.
+
+## During a rollback
+
+The look for the same mistake elsewhere found a third case. One task still has the output, and its checkpoint precedes results of another task, which has been rolled back since.
+
+**Cause.** The count of that other task's indexes stopped at its last checkpoint, which omits the output.
+
+**Fix.** The count continues past such a checkpoint while one of that task's sessions has an uncounted result there. That condition keeps it from reading the whole changelog of each task that never had the output.
+
+**Test.** `AddedOutputTest#resultsOfARolledBackTaskHaltNoOtherTask`.
+
+**Limit.** The former version does not keep the indexes of an output that it does not know. If it has truncated them while the first task was down, that task still halts after an election. This was not reproduced.

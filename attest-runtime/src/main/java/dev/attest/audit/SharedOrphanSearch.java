@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -210,14 +211,28 @@ final class SharedOrphanSearch {
                             .removeIf(mayPrecede.and(candidate -> unretainedOutputs.contains(
                                     candidate.getKey().output())));
                 }
-                checkpoint.ifPresent(found -> ranges.keySet().forEach(output -> {
-                    Anchor anchor = found.findAnchor(output);
-                    countedOffsets.merge(
-                            output, anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark(), Math::min);
-                }));
+                checkpoint.ifPresent(found -> lowerCountedOffsets(interval.changelog, found, countedOffsets));
                 return checkpoint.isPresent() && candidates.entrySet().stream().anyMatch(mayPrecede);
             });
         });
+    }
+
+    /** A checkpoint that omits a topic does not bound the results that the task has written there before a rollback. */
+    private void lowerCountedOffsets(
+            TopicPartition changelog, AuditCheckpoint checkpoint, Map<TopicPartition, Long> countedOffsets) {
+        List<Long> producerIds = scope.listProducerIds(changelog);
+        Set<TopicPartition> sessionOutputs = candidates.keySet().stream()
+                .filter(key -> producerIds.contains(key.transaction().producerId()))
+                .map(Key::output)
+                .filter(output -> !producerIdsByUnboundedOutput.containsKey(output))
+                .collect(Collectors.toSet());
+        for (TopicPartition output : ranges.keySet()) {
+            if (!sessionOutputs.contains(output) || !checkpoint.omitsTopic(output.topic())) {
+                Anchor anchor = checkpoint.findAnchor(output);
+                countedOffsets.merge(
+                        output, anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark(), Math::min);
+            }
+        }
     }
 
     private void countRecords(LoggedTransaction transaction) {

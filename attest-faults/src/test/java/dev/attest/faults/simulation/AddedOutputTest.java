@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.api.Application;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.task.PhaseName;
@@ -104,6 +106,33 @@ class AddedOutputTest {
                         .map(task -> (int) run.getFleet().countCopies(task, PhaseName.RUNNING)))
                 .as("running copies on an intact log")
                 .containsOnly(1);
+    }
+
+    /** Task 0 keeps the version with the output, and its checkpoint precedes results of task 1, which is then rolled back. */
+    @Test
+    void resultsOfARolledBackTaskHaltNoOtherTask() {
+        run.setApplication(createVersion2());
+        run.getFleet().crashAll(false);
+        runLoad(30);
+        Machine rolledBack = run.getFleet().machines().stream()
+                .filter(machine -> machine.getProcess().getStatus().report().copies().stream()
+                        .anyMatch(copy -> copy.partition() == 1 && copy.phase() == PhaseName.RUNNING))
+                .findFirst()
+                .orElseThrow();
+        ControlWriter writer = new ControlWriter(
+                run.environment.cluster().connect(), run.environment.getTopics().getControl());
+        ControlRecord.Halt halt = new ControlRecord.Halt(0, "a worker's finding");
+        var unused = writer.append(halt);
+        runLoad(10);
+        run.setApplication(createVersion1());
+        rolledBack.crash(false);
+        runLoad(60);
+
+        listChangelogs().get(0).electLeader();
+        var unusedTombstone = writer.appendTombstone(halt);
+        runLoad(30);
+
+        assertThat(run.getFleet().countCopies(0, PhaseName.RUNNING)).isOne();
     }
 
     /** No disk and no group offset shows the commits of the second deployment, whose results are only in the added output. */
