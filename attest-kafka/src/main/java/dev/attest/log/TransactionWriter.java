@@ -2,6 +2,7 @@ package dev.attest.log;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -16,6 +17,21 @@ public interface TransactionWriter extends AutoCloseable {
     record Timings(long waitMs, long encodeMs, long addPartitionsMs, long produceMs, long endTransactionMs) {
         public static final Timings ZERO = new Timings(0, 0, 0, 0, 0);
     }
+
+    /**
+     * How the leaders acknowledged the batches of one {@link #commit}, from their sending on.
+     *
+     * @param latePartitions those that were not replicated at the {@linkplain #setLateThresholdMs threshold}
+     */
+    record Replication(long firstResponseMs, long lastResponseMs, Set<TopicPartition> latePartitions) {
+        public static final Replication ZERO = new Replication(0, 0, Set.of());
+    }
+
+    /**
+     * Makes the next commits ask each leader that has not acknowledged their batches after {@code thresholdMs} which of them it has
+     * replicated. The default, {@link Long#MAX_VALUE}, causes no request.
+     */
+    default void setLateThresholdMs(long thresholdMs) {}
 
     /** A hint that a commit to the partitions with the number {@code partition} will follow. The writer can begin its transaction. */
     default void expectCommit(int partition) {}
@@ -85,6 +101,11 @@ public interface TransactionWriter extends AutoCloseable {
     /** Describes the last successful commit. */
     default Timings getLastTimings() {
         return Timings.ZERO;
+    }
+
+    /** Describes the last successful commit. */
+    default Replication getLastReplication() {
+        return Replication.ZERO;
     }
 
     /** Gives the time from the last successful commit until its records are visible. It polls the brokers. */

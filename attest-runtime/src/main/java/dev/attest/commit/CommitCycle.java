@@ -41,6 +41,9 @@ public final class CommitCycle implements AutoCloseable {
     /** An acquisition that takes longer does not wait for the core. */
     private static final long MAX_ACQUISITION_PAUSE_MS = 400;
 
+    /** Bounds the transactions that separated tasks add. */
+    static final long MIN_SEPARATED_PERIOD_MS = 200;
+
     /** The states follow each other in this order. A seal starts the next cycle in one of them. */
     private enum State {
         /** After a late commit: the fetch waits for the next producer, so that slow brokers get fewer requests. */
@@ -68,6 +71,7 @@ public final class CommitCycle implements AutoCloseable {
     private boolean hasProcessedInStep;
     private long lastSealMs;
     private long commitAtMs;
+    private long separatedCommitAtMs = Long.MIN_VALUE;
     private long writerDeadlineMs;
     private long fetchAtMs;
     private long fetchEndMs;
@@ -121,13 +125,18 @@ public final class CommitCycle implements AutoCloseable {
         return committer.isFull();
     }
 
+    /** Returns whether {@code task} must stop staging, so that a slow broker's tasks leave room for the others. */
+    public boolean isFullFor(Participant task) {
+        return committer.isFullForSeparatedTasks() && committer.getSlowTasks().isSeparated(task);
+    }
+
     /** Notes that the acquisition of a task has begun. */
     public void expectTask(int partition) {
         arrivals.startAcquisition(partition, scheduling.getNowMs());
         acquisitionEndMs = scheduling.getNowMs() + MAX_ACQUISITION_PAUSE_MS;
         sessions.recordAcquisition();
         Session session = getReadySession();
-        if (session != null) {
+        if (session != null && !committer.getSlowTasks().hasSeparatedTask()) {
             session.getProducers().getSpareWriter().expectCommit(partition);
         }
     }
@@ -143,6 +152,7 @@ public final class CommitCycle implements AutoCloseable {
     /** Starts the next transaction without waiting for the commit interval. */
     public void requestCommit() {
         commitAtMs = Math.min(commitAtMs, scheduling.getNowMs());
+        separatedCommitAtMs = Math.min(separatedCommitAtMs, commitAtMs);
         writerDeadlineMs = commitAtMs;
         resumeFetches();
     }
@@ -227,6 +237,7 @@ public final class CommitCycle implements AutoCloseable {
             requestCommit();
         }
         needsStep |= !arrivals.getTasks().isEmpty() && sealArrivals(session);
+        needsStep |= committer.getSlowTasks().hasSeparatedTask() && sealSeparatedTasks(session);
         if (committer.hasRegularTransaction()) {
             return needsStep;
         }
@@ -256,9 +267,34 @@ public final class CommitCycle implements AutoCloseable {
         return true;
     }
 
+    /** Uses the spare producer, and returns whether it has sealed. A rotation needs a moment without any transaction. */
+    private boolean sealSeparatedTasks(Session session) {
+        if (committer.hasSpareTransaction()
+                || session.getRotation().isConfirmed()
+                || !(committer.isFullForSeparatedTasks() || isFull() || isSpareWriterReady(session))) {
+            return false;
+        }
+        List<Participant> tasks = committer.selectSealable(committer.getStagedTasks());
+        tasks.removeIf(task -> !committer.getSlowTasks().isSeparated(task));
+        if (tasks.isEmpty()) {
+            return false;
+        }
+        separatedCommitAtMs = scheduling.getNowMs() + Math.max(intervalMs, MIN_SEPARATED_PERIOD_MS);
+        tasks.forEach(arrivals.getTasks()::remove);
+        committer.startTransaction(tasks, session, /* isSpare= */ true, /* writerWaitMs= */ 0);
+        return true;
+    }
+
+    private boolean isSpareWriterReady(Session session) {
+        return scheduling.hasReached(separatedCommitAtMs)
+                && (session.getProducers().pollSpareWriter()
+                        || scheduling.hasReached(separatedCommitAtMs + MAX_WRITER_WAIT_MS));
+    }
+
     /** Starts a regular transaction and the next cycle. Returns whether tasks need another step. */
     private boolean sealStagedTasks(Session session) {
         List<Participant> tasks = committer.selectSealable(committer.getStagedTasks());
+        tasks.removeIf(committer.getSlowTasks()::isSeparated);
         if (tasks.isEmpty()) {
             return false;
         }

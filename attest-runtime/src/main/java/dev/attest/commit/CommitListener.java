@@ -8,5 +8,8 @@ public interface CommitListener {
 
     default void onCommitPhase(CommitPhase phase, long durationMs) {}
 
+    /** Follows a commit of tasks that a slow broker has separated from the others. */
+    default void onSeparateCommit(int taskCount) {}
+
     default void onSessionEnd(UUID sessionId, String reason) {}
 }

@@ -41,11 +41,15 @@ final class Committer {
     private final TransactionSizeLimit sizeLimit;
     private final SweepBudget sweepBudget = new SweepBudget();
     private final CommitHealth health = new CommitHealth();
+    private final SlowTasks slowTasks = new SlowTasks();
     private final Map<Participant, Long> stagedBytesByTask = new LinkedHashMap<>();
     private final List<Attempt> attempts = new ArrayList<>();
 
     /** Includes the spare producer's transaction, so that it needs no memory of its own. */
     private long bufferedBytes;
+
+    /** The part of {@link #bufferedBytes} that separated tasks have staged, and that the spare producer is committing. */
+    private long separatedBytes;
 
     private long lastLatencyMs;
     private long spareAvailableMs = Long.MIN_VALUE;
@@ -69,6 +73,7 @@ final class Committer {
     void enlist(Participant task, long addedBytes) {
         stagedBytesByTask.merge(task, addedBytes, Long::sum);
         bufferedBytes += addedBytes;
+        separatedBytes += slowTasks.isSeparated(task) ? addedBytes : 0;
     }
 
     Collection<Participant> getStagedTasks() {
@@ -85,7 +90,21 @@ final class Committer {
     }
 
     boolean isFull() {
-        return bufferedBytes >= sizeLimit.getLimitBytes();
+        // The last slice of a separated task can exceed their half.
+        return bufferedBytes - Math.max(0, separatedBytes - sizeLimit.getLimitBytes() / 2) >= sizeLimit.getLimitBytes();
+    }
+
+    SlowTasks getSlowTasks() {
+        return slowTasks;
+    }
+
+    /** Returns whether the separated tasks have used up their half of the buffer. */
+    boolean isFullForSeparatedTasks() {
+        return separatedBytes >= sizeLimit.getLimitBytes() / 2;
+    }
+
+    boolean hasSpareTransaction() {
+        return spareAvailableMs == Long.MAX_VALUE;
     }
 
     /** Returns whether a transaction is in flight on one of the producers that are used in turn. */
@@ -93,9 +112,9 @@ final class Committer {
         return attempts.size() > 1 || (attempts.size() == 1 && !attempts.get(0).isSpare());
     }
 
-    /** Returns whether the coordinator should have completed the spare producer's last transaction by now. */
+    /** Returns whether the coordinator should have completed the spare producer's last transaction by now, and no separated task needs it. */
     boolean pollSpareWriter() {
-        return spareAvailableMs != Long.MAX_VALUE && scheduling.hasReached(spareAvailableMs);
+        return !slowTasks.hasSeparatedTask() && !hasSpareTransaction() && scheduling.hasReached(spareAvailableMs);
     }
 
     SweepBudget getSweepBudget() {
@@ -115,10 +134,12 @@ final class Committer {
         sweepBudget.setRemainingBytes(sizeLimit.computeSweepBytes(stagedBytes, tasks.size()));
         Producers producers = session.getProducers();
         TransactionWriter writer = isSpare ? producers.getSpareWriter() : producers.getNextWriter();
+        writer.setLateThresholdMs(slowTasks.selectThresholdMs(tasks.size(), isSpare, scheduling.getNowMs()));
         long startMs = clock.getMonotonicMs();
         Transaction transaction = Transaction.start(tasks, writer, scheduling);
         if (transaction == null) {
             bufferedBytes -= stagedBytes;
+            countSeparatedBytes();
             return false;
         }
         attempts.add(new Attempt(
@@ -172,7 +193,8 @@ final class Committer {
         TransactionWriter writer = transaction.getWriter();
         String failure = transaction.finish(listener, nowMs);
         health.recordOutcome(failure == null);
-        lastLatencyMs = transaction.getElapsedMs(nowMs);
+        long latencyMs = transaction.getElapsedMs(nowMs);
+        lastLatencyMs = attempt.isSpare() && slowTasks.hasSeparatedTask() ? lastLatencyMs : latencyMs;
         sizeLimit.recordTransaction(attempt.stagedBytes(), transaction.getThrottledMs(), failure == null);
         if (failure != null) {
             session.end("a transaction failed: " + failure);
@@ -181,12 +203,26 @@ final class Committer {
         attempts.remove(attempt);
         if (attempt.isSpare()) {
             bufferedBytes -= attempt.stagedBytes();
-            spareAvailableMs = nowMs + lastLatencyMs;
+            spareAvailableMs = nowMs + latencyMs;
+            session.getProducers().recordSpareCommit();
         }
+        if (attempt.isSpare() && slowTasks.hasSeparatedTask()) {
+            listener.onSeparateCommit(transaction.getParticipants().size());
+        }
+        slowTasks.recordCommit(transaction.getParticipants(), transaction.findLateParticipants(), writer, attempt.isSpare(), nowMs);
+        countSeparatedBytes();
         session.getRotation().recordCommit(attempt.renewalCount());
         sessions.recordCommit(session.getProducers(), writer);
         trace.recordCommit(writer, attempt.writerWaitMs(), attempt.sealMs());
         return true;
+    }
+
+    private void countSeparatedBytes() {
+        separatedBytes = 0;
+        if (slowTasks.hasSeparatedTask()) {
+            stagedBytesByTask.forEach((task, bytes) -> separatedBytes += slowTasks.isSeparated(task) ? bytes : 0);
+            attempts.forEach(attempt -> separatedBytes += attempt.isSpare() ? attempt.stagedBytes() : 0);
+        }
     }
 
     private void discardSession(Session ended, String reason) {
@@ -202,7 +238,9 @@ final class Committer {
         sessions.discardSession();
         attempts.clear();
         stagedBytesByTask.clear();
+        slowTasks.clearTasks();
         bufferedBytes = 0;
+        separatedBytes = 0;
         spareAvailableMs = Long.MIN_VALUE;
     }
 

@@ -21,6 +21,7 @@ final class Producers {
     private final CompletableFuture<Void> initialization;
     private final Scheduling scheduling;
     private final @Nullable CompletableFuture<?>[] preparations;
+    private final int turnCount;
     private int turnIndex;
     private int avoidedIndex = -1;
 
@@ -28,7 +29,8 @@ final class Producers {
         this.sessionId = sessionId;
         this.scheduling = scheduling;
         writers = log.openWriters(sessionId);
-        preparations = new CompletableFuture<?>[Math.min(writers.size(), TransactionWriter.MAX_TURN_COUNT)];
+        preparations = new CompletableFuture<?>[writers.size()];
+        turnCount = Math.min(writers.size(), TransactionWriter.MAX_TURN_COUNT);
         initialization = scheduling.watch(CompletableFuture.allOf(writers.toArray(CompletableFuture<?>[]::new)));
     }
 
@@ -70,7 +72,7 @@ final class Producers {
 
     private void passTurn() {
         do {
-            turnIndex = (turnIndex + 1) % preparations.length;
+            turnIndex = (turnIndex + 1) % turnCount;
         } while (turnIndex == avoidedIndex);
     }
 
@@ -81,7 +83,7 @@ final class Producers {
 
     /** Returns whether the next writer is ready. One that is not loses its turn to one that is. */
     boolean pollNextWriter() {
-        for (int attempt = 0; attempt < preparations.length; attempt++) {
+        for (int attempt = 0; attempt < turnCount; attempt++) {
             if (pollWriter(turnIndex)) {
                 return true;
             }
@@ -92,7 +94,7 @@ final class Producers {
 
     /** Returns whether all writers that are used in turn are ready, so that no markers of theirs are queued. */
     boolean pollAllWriters() {
-        return IntStream.range(0, preparations.length).allMatch(index -> index == avoidedIndex || pollWriter(index));
+        return IntStream.range(0, turnCount).allMatch(index -> index == avoidedIndex || pollWriter(index));
     }
 
     private boolean pollWriter(int index) {
@@ -107,10 +109,10 @@ final class Producers {
     /** Returns the mean of the marker queue delays of the writers that are used in turn. */
     long computeQueueDelayMs() {
         long totalMs = 0;
-        for (int index = 0; index < preparations.length; index++) {
+        for (int index = 0; index < turnCount; index++) {
             totalMs += index == avoidedIndex ? 0 : writers.get(index).join().getMarkerQueueDelayMs();
         }
-        return totalMs / (avoidedIndex < 0 ? preparations.length : preparations.length - 1);
+        return totalMs / (avoidedIndex < 0 ? turnCount : turnCount - 1);
     }
 
     /** Notes that the next writer has started a transaction. */
@@ -122,6 +124,16 @@ final class Producers {
     /** Requires {@link #FULL_COUNT} producers, which an operator's session lacks. */
     TransactionWriter getSpareWriter() {
         return writers.get(FULL_COUNT - 1).join();
+    }
+
+    /** Returns whether the spare writer is ready. */
+    boolean pollSpareWriter() {
+        return pollWriter(FULL_COUNT - 1);
+    }
+
+    /** Notes that the spare writer has committed a transaction. */
+    void recordSpareCommit() {
+        preparations[FULL_COUNT - 1] = null;
     }
 
     void close() {

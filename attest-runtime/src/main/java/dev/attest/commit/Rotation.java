@@ -67,11 +67,15 @@ public final class Rotation {
         confirmedRenewalCount = Math.max(confirmedRenewalCount, renewalCountAtStart);
     }
 
+    /** Returns whether the rotation waits only for the transactions in flight. */
+    boolean isConfirmed() {
+        return getNextId() != null && renewedClaims.size() >= claims.size() && (claims.isEmpty() || confirmedRenewalCount == renewalCount);
+    }
+
     /** Ends the rotation and returns the new producers if the session may use them, or returns null. */
     @Nullable
     Producers takeProducers() {
-        boolean isConfirmed = claims.isEmpty() || confirmedRenewalCount == renewalCount;
-        if (getNextId() == null || renewedClaims.size() < claims.size() || !isConfirmed) {
+        if (!isConfirmed()) {
             return null;
         }
         Producers taken = next;

@@ -10,9 +10,11 @@ import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One transaction in flight. Its records become {@link CommittedRecord}s only after Kafka has confirmed it. */
 final class Transaction {
-    private record Member(@Nullable CommitRecord record, int firstPartIndex) {}
+    private record Member(@Nullable CommitRecord record, int firstPartIndex, @Nullable TopicPartition changelog, Set<TopicPartition> outputs) {}
 
     private final Map<Participant, Member> members;
     private final TransactionWriter writer;
@@ -60,12 +62,13 @@ final class Transaction {
         for (Participant participant : participants) {
             Participant.Share share = participant.seal();
             if (share != null) {
-                members.put(participant, new Member(share.record(), parts.size()));
+                Set<TopicPartition> ownPartitions = Set.of();
                 PackedRecords own = PackedRecords.concatenate(List.of(share.outputs()));
                 if (share.repair() != null) {
                     tasks.add(share.repair());
                 } else if (!own.isEmpty()) {
                     Map<TopicPartition, Integer> recordCounts = own.countByPartition();
+                    ownPartitions = recordCounts.keySet();
                     AuditedEpochs.setOutputCount(
                             share.parts().get(share.parts().size() - 1).headers(), recordCounts.size());
                     tasks.add(new TaskOutputs(
@@ -79,6 +82,7 @@ final class Transaction {
                 if (gapStart != null) {
                     gapStarts.put(getChangelog(share), gapStart);
                 }
+                members.put(participant, new Member(share.record(), parts.size(), share.parts().isEmpty() ? null : getChangelog(share), ownPartitions));
                 outputs.add(own);
                 parts.addAll(share.parts());
             }
@@ -96,6 +100,25 @@ final class Transaction {
 
     boolean contains(Participant participant) {
         return members.containsKey(participant);
+    }
+
+    Set<Participant> getParticipants() {
+        return members.keySet();
+    }
+
+    /** Returns the participants with a record in a late partition. Requires a successful {@link #finish}. */
+    Set<Participant> findLateParticipants() {
+        Set<TopicPartition> latePartitions = writer.getLastReplication().latePartitions();
+        if (latePartitions.isEmpty()) {
+            return Set.of();
+        }
+        Set<Participant> late = new HashSet<>();
+        members.forEach((participant, member) -> {
+            if ((member.changelog() != null && latePartitions.contains(member.changelog())) || member.outputs().stream().anyMatch(latePartitions::contains)) {
+                late.add(participant);
+            }
+        });
+        return late;
     }
 
     TransactionWriter getWriter() {

@@ -53,6 +53,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A task that runs on verified state: processes input into the write buffer and hands it to the committer. */
 final class ActiveTask implements Participant {
+    private static final long FULL_BUFFER_POLL_INTERVAL_MS = 50;
+
     /** A commit whose offset shows that the changelog has lost its tail, and the halt that reports it. */
     private record LostTail(CommittedRecord record, Request<Long> publication) {}
 
@@ -293,6 +295,11 @@ final class ActiveTask implements Participant {
 
     private void processGrantedSlices() {
         while (true) {
+            if (host.getCommitCycle().isFullFor(this)) {
+                isWaitingForThread = true;
+                host.scheduleStep(FULL_BUFFER_POLL_INTERVAL_MS);
+                return;
+            }
             long previousCount = execution.getProcessedCount();
             isWaitingForThread = !host.mayProcess(execution.getInputLag());
             if (isWaitingForThread || !processSlice()) {
@@ -370,7 +377,7 @@ final class ActiveTask implements Participant {
         if (!isWaitingForThread) {
             return input;
         }
-        return host.getCommitCycle().isFull() ? Blockers.COMMIT : Blockers.BACKLOG;
+        return host.getCommitCycle().isFull() || host.getCommitCycle().isFullFor(this) ? Blockers.COMMIT : Blockers.BACKLOG;
     }
 
     /** Asks for a commit of what is staged, and returns whether a transaction has taken it. */

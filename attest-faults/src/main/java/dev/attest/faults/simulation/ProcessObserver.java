@@ -162,6 +162,11 @@ final class ProcessObserver implements WorkerListener {
     }
 
     @Override
+    public void onSeparateCommit(int taskCount) {
+        environment.recorder().note("separate commit", workerName + ": " + taskCount + " tasks");
+    }
+
+    @Override
     public void onSessionEnd(UUID sessionId, String reason) {
         environment.recorder().note("session ended", workerName + ": " + reason);
     }

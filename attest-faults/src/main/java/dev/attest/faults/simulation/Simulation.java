@@ -27,6 +27,7 @@ import dev.attest.log.Topics;
 import dev.attest.store.FeatureLevel;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
+import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.util.List;
@@ -35,8 +36,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,6 +188,22 @@ public final class Simulation {
                 new Simulation(seed, random -> drawAtLatestLevel(random, 1), Simulation::createPayments, null);
         simulation.recorder.addInvariant(
                 event -> simulation.fleet.listProcesses().forEach(WorkerProcess::delayLookups));
+        return simulation;
+    }
+
+    /** Creates a run of the payments job in which writes to a third of the partitions are slow. That third keeps changing. */
+    static Simulation createWithSlowPartitions(long seed) {
+        Simulation simulation = new Simulation(seed, random -> drawAtLatestLevel(random, 8), Simulation::createPayments, null);
+        Scheduler scheduler = simulation.scheduler;
+        long periodMs = 2_000 + scheduler.drawLogUniform(30_000);
+        long delayMs = scheduler.getRandom().nextLong(100, 600);
+        ToLongFunction<Route> routeDelaysMs = route -> route.kind() == Route.Kind.PRODUCE
+                        && route.target() instanceof TopicPartition partition
+                        && partition.partition() > 0
+                        && partition.partition() % 3 == Math.floorMod(scheduler.getMonotonicMs() / periodMs, 3)
+                ? delayMs
+                : 0;
+        simulation.recorder.addInvariant(event -> simulation.fleet.listProcesses().forEach(process -> process.getConnection().setRouteDelays(routeDelaysMs)));
         return simulation;
     }
 

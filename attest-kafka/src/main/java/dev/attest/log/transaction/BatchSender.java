@@ -33,6 +33,7 @@ final class BatchSender {
     private final List<Exchange> exchanges = new ArrayList<>();
     private final AtomicLong acknowledgedBatchCount = new AtomicLong();
     private long acknowledgedBytes;
+    private long firstAcknowledgementMs;
     private volatile String lastError = "";
     private volatile @Nullable TopicPartition pendingPartition;
 
@@ -46,6 +47,11 @@ final class BatchSender {
 
     long getAcknowledgedBatchCount() {
         return acknowledgedBatchCount.get();
+    }
+
+    /** Returns when the last {@link #sendAll} with a batch got its first acknowledgement. */
+    long getFirstAcknowledgementMs() {
+        return firstAcknowledgementMs;
     }
 
     /** Returns what {@link #sendAll} waits for, or null. Thread-safe. */
@@ -195,6 +201,7 @@ final class BatchSender {
     private boolean handleResult(PartitionWrite write, BatchResult result) {
         RuntimeException error = result.error();
         if (error == null) {
+            firstAcknowledgementMs = acknowledgedBytes == 0 ? loop.getNowMs() : firstAcknowledgementMs;
             acknowledgedBytes += write.getNextBatch().sizeBytes();
             write.acknowledgeBatch(result.baseOffset());
             acknowledgedBatchCount.incrementAndGet();

@@ -43,6 +43,10 @@ final class PartitionWrite {
         }
     }
 
+    boolean hasAcknowledgement() {
+        return !offsetsBySequence.isEmpty();
+    }
+
     boolean isComplete() {
         return unacknowledged.isEmpty();
     }

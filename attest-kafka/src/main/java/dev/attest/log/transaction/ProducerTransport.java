@@ -67,6 +67,9 @@ public interface ProducerTransport {
     /** Fails with Kafka's own exceptions. */
     CompletableFuture<Long> fetchStableOffset(TopicPartition partition);
 
+    /** Does not confirm the leader, so the result is only a hint. */
+    CompletableFuture<Long> fetchHighWatermark(TopicPartition partition);
+
     /** Stores the {@link dev.attest.log.WriteReceipt}s of a transaction. */
     CompletableFuture<?> publishReceipts(Map<TopicPartition, PublishedOffset> receipts);
 

@@ -50,6 +50,7 @@ public class ProducerWriter implements TransactionWriter {
     private volatile boolean isCommitRequested;
     private volatile boolean isClosed;
     private volatile long producerId = -1;
+    private volatile long lateThresholdMs = Long.MAX_VALUE;
     private volatile @Nullable Commit lastCommit;
     private volatile @Nullable Throwable failure;
     private volatile @Nullable TransactionalProducer producer;
@@ -108,7 +109,7 @@ public class ProducerWriter implements TransactionWriter {
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
             Map<TopicPartition, GapCheck.Start> gapStarts) {
-        CommitRequest request = new CommitRequest(outputs, changelogRecords, tasks, gapStarts, loop.getNowMs());
+        CommitRequest request = new CommitRequest(outputs, changelogRecords, tasks, gapStarts, loop.getNowMs(), lateThresholdMs);
         isCommitRequested = true;
         return Futures.translateFailure(
                 "commit a transaction",
@@ -163,6 +164,16 @@ public class ProducerWriter implements TransactionWriter {
     @Override
     public Timings getLastTimings() {
         return Objects.requireNonNull(lastCommit).offsets().timings();
+    }
+
+    @Override
+    public void setLateThresholdMs(long thresholdMs) {
+        lateThresholdMs = thresholdMs;
+    }
+
+    @Override
+    public Replication getLastReplication() {
+        return Objects.requireNonNull(lastCommit).offsets().replication();
     }
 
     @Override
@@ -290,7 +301,7 @@ public class ProducerWriter implements TransactionWriter {
         emptyCommitMs = Math.min(emptyCommitMs, nowMs + limitIdleMs(maxIdleMs));
         startTimer(
                 Math.max(0, emptyCommitMs - nowMs),
-                () -> commitRecords(new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs())));
+                () -> commitRecords(new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs(), Long.MAX_VALUE)));
     }
 
     /** Precedes every request of a transaction. */

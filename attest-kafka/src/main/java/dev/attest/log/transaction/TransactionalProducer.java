@@ -6,6 +6,7 @@ import dev.attest.log.OutputIndexer;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
+import dev.attest.log.TransactionWriter.Replication;
 import dev.attest.log.TransactionWriter.Timings;
 import dev.attest.log.WriteReceipt;
 import java.util.Arrays;
@@ -38,7 +39,8 @@ final class TransactionalProducer {
             TransactionId transaction,
             long[] changelogOffsets,
             Map<TopicPartition, WrittenRange> partitionOffsets,
-            Timings timings) {}
+            Timings timings,
+            Replication replication) {}
 
     /** The arguments of {@link dev.attest.log.TransactionWriter#commit}. {@code requestedAtMs} is the start of its {@link Timings}. */
     record CommitRequest(
@@ -46,7 +48,8 @@ final class TransactionalProducer {
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
             Map<TopicPartition, GapCheck.Start> gapStarts,
-            long requestedAtMs) {}
+            long requestedAtMs,
+            long lateThresholdMs) {}
 
     /**
      * At epoch 32,767 the coordinator replaces the producer ID. It then forgets the outcome that the repair of a marker
@@ -202,6 +205,7 @@ final class TransactionalProducer {
         private final Map<TopicPartition, PartitionWrite> writes;
         private final Map<TopicPartition, WrittenRange> ranges = new HashMap<>();
         private final long encodedMs;
+        private Replication replication = Replication.ZERO;
         private long addedMs;
         private long sentMs;
 
@@ -231,7 +235,8 @@ final class TransactionalProducer {
             return addPartitions(known.keySet())
                     .thenCompose(unused -> {
                         addedMs = loop.getNowMs();
-                        return sender.sendAll(known.values());
+                        ReplicationSample sample = new ReplicationSample(transport, known.values(), request.lateThresholdMs());
+                        return sender.sendAll(known.values()).thenRun(() -> replication = sample.finish(sender.getFirstAcknowledgementMs()));
                     })
                     .thenCompose(unused -> sendWrites(unknown));
         }
@@ -315,7 +320,7 @@ final class TransactionalProducer {
                             .toList(),
                     writes);
             return new Offsets(
-                    id, Arrays.copyOf(offsets, request.changelogRecords().size()), ranges, timings);
+                    id, Arrays.copyOf(offsets, request.changelogRecords().size()), ranges, timings, replication);
         }
 
         private WrittenRange getRange(TopicPartition partition) {

@@ -255,6 +255,13 @@ final class SimulatedProducerTransport implements ProducerTransport {
     }
 
     @Override
+    public CompletableFuture<Long> fetchHighWatermark(TopicPartition partition) {
+        return loop.sendRequest(
+                new Route(Route.Kind.ADMIN, partition),
+                () -> getLeader(partition).getOffsets().end());
+    }
+
+    @Override
     public CompletableFuture<?> publishReceipts(Map<TopicPartition, PublishedOffset> receipts) {
         return loop.call(SimulatedLog.GROUP_ROUTE, () -> {
             offsetLog.commitOffsets(receipts);

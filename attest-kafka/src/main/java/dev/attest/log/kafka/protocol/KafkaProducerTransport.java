@@ -243,6 +243,11 @@ public final class KafkaProducerTransport implements ProducerTransport {
     }
 
     @Override
+    public CompletableFuture<Long> fetchHighWatermark(TopicPartition partition) {
+        return loop.adoptFuture(OffsetLookup.HIGH_WATERMARK.getOffset(context.requests(), partition));
+    }
+
+    @Override
     public CompletableFuture<?> publishReceipts(Map<TopicPartition, PublishedOffset> receipts) {
         return loop.adoptFuture(context.receipts().publishReceipts(receipts));
     }
