@@ -37,7 +37,8 @@ public interface LogReader extends AutoCloseable {
      * A hint that the records that arrive at the end of a partition are needed only in {@code delayMs}, and then at once.
      * It replaces an earlier hint.
      *
-     * @return completes when the cursors have these records, or the hint is replaced or ignored; a silent broker delays it
+     * @return completes when the cursors have these records, or the hint is replaced or ignored; a silent broker delays it, unless
+     *     it is known to be much slower than another one
      */
     default CompletableFuture<?> deferFetches(long delayMs) {
         return CompletableFuture.completedFuture(null);

@@ -84,10 +84,10 @@ final class BrokerFetcher {
     private final PollPacer pacer;
     private final TieredReadDetector tieredReads;
     private final FetchSizeLimit sizeLimit = new FetchSizeLimit();
+    private final DeferredFetch deferredFetch = new DeferredFetch();
     private long throttledUntilMs = Long.MIN_VALUE;
     private boolean isShortPolling;
     private boolean wasLongPollPrompt;
-    private boolean isFetchingDeferredInput;
 
     BrokerFetcher(
             int brokerId,
@@ -146,7 +146,9 @@ final class BrokerFetcher {
             if (connect(connection, atEnd)) {
                 FetchKind kind = pacing == Pacing.IMMEDIATE ? FetchKind.DEFERRED_INPUT : FetchKind.LONG_POLL;
                 sendFetch(connection, atEnd, kind, maxBytes, settings.maxPartitionBytes());
-                isFetchingDeferredInput |= pacing == Pacing.IMMEDIATE;
+                if (pacing == Pacing.IMMEDIATE) {
+ deferredFetch.recordRequest(nowMs);
+}
                 atEnd = List.of();
             }
         }
@@ -163,7 +165,9 @@ final class BrokerFetcher {
                         shareBytes);
             } else {
                 sendFetch(broker, atEnd, FetchKind.SHORT_POLL, maxBytes, shareBytes);
-                isFetchingDeferredInput |= pacing == Pacing.IMMEDIATE;
+                if (pacing == Pacing.IMMEDIATE) {
+ deferredFetch.recordRequest(nowMs);
+}
             }
         }
         if (tiered.stream().anyMatch(Demand::isLow)) {
@@ -186,8 +190,8 @@ final class BrokerFetcher {
         return tieredReads.checkSlowFetch(nowMs);
     }
 
-    boolean isFetchingDeferredInput() {
-        return isFetchingDeferredInput;
+    DeferredFetch getDeferredFetch() {
+        return deferredFetch;
     }
 
     private boolean connect(Node connection, List<Demand> demands) {
@@ -277,7 +281,9 @@ final class BrokerFetcher {
                 tieredReads.finishFetch();
             }
             isShortPolling &= kind != FetchKind.SHORT_POLL;
-            isFetchingDeferredInput &= kind.isBacklog();
+            if (!kind.isBacklog()) {
+ deferredFetch.recordResponse(BrokerConnections.getNowMs());
+}
             if (kind == FetchKind.LONG_POLL) {
                 wasLongPollPrompt = response.requestLatencyMs() < BUSY_POLL_WAIT_MS / 4;
             }

@@ -137,12 +137,10 @@ public final class Fetcher implements AutoCloseable {
         }
         long deadlineMs = sendRequests(current == endedDeferral ? Pacing.PERIODIC : Pacing.IMMEDIATE, nowMs);
         endedDeferral = current;
-        for (BrokerFetcher broker : brokers.values()) {
-            if (broker.isFetchingDeferredInput()) {
-                return deadlineMs;
-            }
+        if (!current.completion().isDone()
+                && !DeferredFetch.isAnyAwaited(brokers.values().stream().map(BrokerFetcher::getDeferredFetch).toList(), nowMs)) {
+            current.completion().complete(null);
         }
-        current.completion().complete(null);
         return deadlineMs;
     }
 
