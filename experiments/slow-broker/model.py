@@ -21,7 +21,8 @@ def create_layout(name, generator):
         return stripes[:partition_count]
     if name == 'default': return sorted(list_stripes(12, TASK_COUNT)), list_stripes(12, 50)
     tasks = sorted(list_group(partition % 66) for partition in range(TASK_COUNT))
-    return tasks, [list_group(p // 6 * 3 + p % 3) for p in range(132)] if name == 'groups' else list_stripes(66, 50)
+    return tasks, [list_group(p // 6 * 3 + p % 3) for p in range(132)] if name == 'groups' else next(
+        log for log in iter(lambda: list_stripes(66, 50), None) if any(replicas[0] == VICTIM for replicas in log))
 
 
 class Model:
@@ -30,8 +31,10 @@ class Model:
         self.queue_ends = collections.Counter(); self.waits = {False: [], True: []}; self.transaction_count = 0
         tasks, self.log = create_layout(layout, self.random)
         self.workers = [tasks[index * TASK_COUNT // WORKER_COUNT:(index + 1) * TASK_COUNT // WORKER_COUNT] for index in range(WORKER_COUNT)]
-        self.loads = collections.Counter(); choices = [None] * WORKER_COUNT
-        for index in list(range(WORKER_COUNT)) * 2:
+        if 'per-set' in policy:
+            self.workers = [[task for task in own if set(task) == ids] for own in self.workers for ids in dict.fromkeys(map(frozenset, own))]
+        self.loads = collections.Counter(); choices = [None] * len(self.workers)
+        for index in list(range(len(self.workers))) * 2:
             if choices[index] is not None: self.add_load(self.workers[index], choices[index], -1)
             choices[index] = min(self.random.sample(range(len(self.log)), len(self.log)), key=lambda first: self.compute_cost(self.workers[index], first))
             self.add_load(self.workers[index], choices[index], 1)
@@ -101,10 +104,15 @@ def compute_quantiles(waits):
     return [round(next(wait[0] for wait, total in zip(waits, totals) if total >= fraction * totals[-1])) for fraction in (.5, .99)]
 
 
+def compute_figures(layout, policy, seed):
+    healthy, slow, dead = (Model(layout, policy, fault, seed).run() for fault in (None, 'slow', 'dead'))
+    stalled = {task for wait, _, task in dead.waits[False] if wait > 3_000}
+    return [*compute_quantiles(healthy.waits[False]), healthy.transaction_count / DURATION_MS * 1000, *compute_quantiles(slow.waits[False]),
+            *compute_quantiles(slow.waits[True]), 100 * len(stalled) / len({task for _, _, task in dead.waits[False]})]
+
+
+print('Means of three seeds | Healthy: p50, p99; transactions/s | Slow: without a replica | Slow: with one | Dead: others that stall')
 for layout in sys.argv[1:] or ['groups', 'groups-default-log', 'default']:
-    for policy in ('spread', 'local', 'local latency', 'local latency separate', 'local latency separate reserved'):
-        healthy, slow, dead = (Model(layout, policy, fault, 1).run() for fault in (None, 'slow', 'dead'))
-        stalled = {task for wait, _, task in dead.waits[False] if wait > 3_000}
-        print(f'{layout}, {policy}: healthy {compute_quantiles(healthy.waits[False])}; slow: without a replica {compute_quantiles(slow.waits[False])},',
-              f'with {compute_quantiles(slow.waits[True])}, transactions x{slow.transaction_count / healthy.transaction_count:.2f};',
-              f'dead: {len(stalled) / len({task for _, _, task in dead.waits[False]}):.1%} of the tasks without a replica stall', flush=True)
+    for policy in ('spread', 'local latency', 'local latency separate', 'local latency separate reserved', 'local latency per-set'):
+        means = [sum(values) / 3 for values in zip(*(compute_figures(layout, policy, seed) for seed in (1, 2, 3)))]
+        print('{}, {} | {:.0f}, {:.0f}; {:.0f} | {:.0f}, {:.0f} | {:.0f}, {:.0f} | {:.1f}%'.format(layout, policy, *means), flush=True)
