@@ -209,7 +209,8 @@ final class Committer {
         if (attempt.isSpare() && slowTasks.hasSeparatedTask()) {
             listener.onSeparateCommit(transaction.getParticipants().size());
         }
-        slowTasks.recordCommit(transaction.getParticipants(), transaction.findLateParticipants(), writer, attempt.isSpare(), nowMs);
+        slowTasks.recordCommit(
+                transaction.getParticipants(), transaction.findLateParticipants(), writer, attempt.isSpare(), nowMs);
         countSeparatedBytes();
         session.getRotation().recordCommit(attempt.renewalCount());
         sessions.recordCommit(session.getProducers(), writer);

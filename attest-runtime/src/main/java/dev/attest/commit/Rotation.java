@@ -69,7 +69,9 @@ public final class Rotation {
 
     /** Returns whether the rotation waits only for the transactions in flight. */
     boolean isConfirmed() {
-        return getNextId() != null && renewedClaims.size() >= claims.size() && (claims.isEmpty() || confirmedRenewalCount == renewalCount);
+        return getNextId() != null
+                && renewedClaims.size() >= claims.size()
+                && (claims.isEmpty() || confirmedRenewalCount == renewalCount);
     }
 
     /** Ends the rotation and returns the new producers if the session may use them, or returns null. */

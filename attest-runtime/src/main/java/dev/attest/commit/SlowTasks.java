@@ -88,7 +88,8 @@ final class SlowTasks {
     private long computeThresholdMs() {
         return Double.isNaN(replicationMs)
                 ? Long.MAX_VALUE
-                : Math.max(MIN_THRESHOLD_MS, Math.round(THRESHOLD_IN_REPLICATIONS * replicationMs) + THRESHOLD_MARGIN_MS);
+                : Math.max(
+                        MIN_THRESHOLD_MS, Math.round(THRESHOLD_IN_REPLICATIONS * replicationMs) + THRESHOLD_MARGIN_MS);
     }
 
     /** Notes that {@code writer} has committed {@code tasks}, of which a sample has found {@code lateTasks} to be late. */
@@ -139,7 +140,8 @@ final class SlowTasks {
                 .anyMatch(score -> score == null || (!score.isSeparated() && score.lateShare <= MAX_TIMELY_SCORE));
         lastTimelyMs = hasTimelyTask ? nowMs : lastTimelyMs;
         // A task that has left the thread commits no more.
-        scores.values().removeIf(score -> score.lateShare < MIN_SCORE || nowMs - score.lastCommitMs > 4 * IDLE_TIMEOUT_MS);
+        scores.values()
+                .removeIf(score -> score.lateShare < MIN_SCORE || nowMs - score.lastCommitMs > 4 * IDLE_TIMEOUT_MS);
         int previousCount = separatedCount;
         separatedCount = 0;
         for (Score score : scores.values()) {

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One transaction in flight. Its records become {@link CommittedRecord}s only after Kafka has confirmed it. */
 final class Transaction {
-    private record Member(@Nullable CommitRecord record, int firstPartIndex, @Nullable TopicPartition changelog, Set<TopicPartition> outputs) {}
+    private record Member(
+            @Nullable CommitRecord record,
+            int firstPartIndex,
+            @Nullable TopicPartition changelog,
+            Set<TopicPartition> outputs) {}
 
     private final Map<Participant, Member> members;
     private final TransactionWriter writer;
@@ -82,7 +86,13 @@ final class Transaction {
                 if (gapStart != null) {
                     gapStarts.put(getChangelog(share), gapStart);
                 }
-                members.put(participant, new Member(share.record(), parts.size(), share.parts().isEmpty() ? null : getChangelog(share), ownPartitions));
+                members.put(
+                        participant,
+                        new Member(
+                                share.record(),
+                                parts.size(),
+                                share.parts().isEmpty() ? null : getChangelog(share),
+                                ownPartitions));
                 outputs.add(own);
                 parts.addAll(share.parts());
             }
@@ -114,7 +124,8 @@ final class Transaction {
         }
         Set<Participant> late = new HashSet<>();
         members.forEach((participant, member) -> {
-            if ((member.changelog() != null && latePartitions.contains(member.changelog())) || member.outputs().stream().anyMatch(latePartitions::contains)) {
+            if ((member.changelog() != null && latePartitions.contains(member.changelog()))
+                    || member.outputs().stream().anyMatch(latePartitions::contains)) {
                 late.add(participant);
             }
         });

@@ -377,7 +377,9 @@ final class ActiveTask implements Participant {
         if (!isWaitingForThread) {
             return input;
         }
-        return host.getCommitCycle().isFull() || host.getCommitCycle().isFullFor(this) ? Blockers.COMMIT : Blockers.BACKLOG;
+        return host.getCommitCycle().isFull() || host.getCommitCycle().isFullFor(this)
+                ? Blockers.COMMIT
+                : Blockers.BACKLOG;
     }
 
     /** Asks for a commit of what is staged, and returns whether a transaction has taken it. */

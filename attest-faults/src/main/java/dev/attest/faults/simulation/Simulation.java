@@ -35,8 +35,8 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -193,7 +193,8 @@ public final class Simulation {
 
     /** Creates a run of the payments job in which writes to a third of the partitions are slow. That third keeps changing. */
     static Simulation createWithSlowPartitions(long seed) {
-        Simulation simulation = new Simulation(seed, random -> drawAtLatestLevel(random, 8), Simulation::createPayments, null);
+        Simulation simulation =
+                new Simulation(seed, random -> drawAtLatestLevel(random, 8), Simulation::createPayments, null);
         Scheduler scheduler = simulation.scheduler;
         long periodMs = 2_000 + scheduler.drawLogUniform(30_000);
         long delayMs = scheduler.getRandom().nextLong(100, 600);
@@ -203,7 +204,10 @@ public final class Simulation {
                         && partition.partition() % 3 == Math.floorMod(scheduler.getMonotonicMs() / periodMs, 3)
                 ? delayMs
                 : 0;
-        simulation.recorder.addInvariant(event -> simulation.fleet.listProcesses().forEach(process -> process.getConnection().setRouteDelays(routeDelaysMs)));
+        simulation.recorder.addInvariant(event -> simulation
+                .fleet
+                .listProcesses()
+                .forEach(process -> process.getConnection().setRouteDelays(routeDelaysMs)));
         return simulation;
     }
 

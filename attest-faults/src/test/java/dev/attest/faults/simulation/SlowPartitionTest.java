@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.Route;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -94,6 +95,19 @@ class SlowPartitionTest extends EvenLoadTestBase {
         runFor(20_000);
 
         assertThat(writeCount + lookupCount).isLessThan((steadyWriteCount + steadyLookupCount) / 2);
+    }
+
+    @Test
+    @KnownBug("a task without a replica on the dead broker has waited")
+    void deadBrokerDelaysNoOtherTaskOfTheSameTransaction() {
+        long steadyMs = startSteadyLoad();
+
+        environment.getPartition(environment.getTopics().getChangelog(), 1).beginOutage();
+
+        long waitMs = measureWaitMs(task -> task != 1);
+        assertThat(waitMs)
+                .withFailMessage("a task without a replica on the dead broker has waited for %d ms", waitMs)
+                .isLessThanOrEqualTo(10 * steadyMs);
     }
 
     /** {@code -Dattest.seeds} selects more. */

@@ -109,7 +109,8 @@ public class ProducerWriter implements TransactionWriter {
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
             Map<TopicPartition, GapCheck.Start> gapStarts) {
-        CommitRequest request = new CommitRequest(outputs, changelogRecords, tasks, gapStarts, loop.getNowMs(), lateThresholdMs);
+        CommitRequest request =
+                new CommitRequest(outputs, changelogRecords, tasks, gapStarts, loop.getNowMs(), lateThresholdMs);
         isCommitRequested = true;
         return Futures.translateFailure(
                 "commit a transaction",
@@ -301,7 +302,8 @@ public class ProducerWriter implements TransactionWriter {
         emptyCommitMs = Math.min(emptyCommitMs, nowMs + limitIdleMs(maxIdleMs));
         startTimer(
                 Math.max(0, emptyCommitMs - nowMs),
-                () -> commitRecords(new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs(), Long.MAX_VALUE)));
+                () -> commitRecords(
+                        new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs(), Long.MAX_VALUE)));
     }
 
     /** Precedes every request of a transaction. */

@@ -235,8 +235,10 @@ final class TransactionalProducer {
             return addPartitions(known.keySet())
                     .thenCompose(unused -> {
                         addedMs = loop.getNowMs();
-                        ReplicationSample sample = new ReplicationSample(transport, known.values(), request.lateThresholdMs());
-                        return sender.sendAll(known.values()).thenRun(() -> replication = sample.finish(sender.getFirstAcknowledgementMs()));
+                        ReplicationSample sample =
+                                new ReplicationSample(transport, known.values(), request.lateThresholdMs());
+                        return sender.sendAll(known.values())
+                                .thenRun(() -> replication = sample.finish(sender.getFirstAcknowledgementMs()));
                     })
                     .thenCompose(unused -> sendWrites(unknown));
         }

@@ -147,8 +147,8 @@ final class BrokerFetcher {
                 FetchKind kind = pacing == Pacing.IMMEDIATE ? FetchKind.DEFERRED_INPUT : FetchKind.LONG_POLL;
                 sendFetch(connection, atEnd, kind, maxBytes, settings.maxPartitionBytes());
                 if (pacing == Pacing.IMMEDIATE) {
- deferredFetch.recordRequest(nowMs);
-}
+                    deferredFetch.recordRequest(nowMs);
+                }
                 atEnd = List.of();
             }
         }
@@ -166,8 +166,8 @@ final class BrokerFetcher {
             } else {
                 sendFetch(broker, atEnd, FetchKind.SHORT_POLL, maxBytes, shareBytes);
                 if (pacing == Pacing.IMMEDIATE) {
- deferredFetch.recordRequest(nowMs);
-}
+                    deferredFetch.recordRequest(nowMs);
+                }
             }
         }
         if (tiered.stream().anyMatch(Demand::isLow)) {
@@ -282,8 +282,8 @@ final class BrokerFetcher {
             }
             isShortPolling &= kind != FetchKind.SHORT_POLL;
             if (!kind.isBacklog()) {
- deferredFetch.recordResponse(BrokerConnections.getNowMs());
-}
+                deferredFetch.recordResponse(BrokerConnections.getNowMs());
+            }
             if (kind == FetchKind.LONG_POLL) {
                 wasLongPollPrompt = response.requestLatencyMs() < BUSY_POLL_WAIT_MS / 4;
             }

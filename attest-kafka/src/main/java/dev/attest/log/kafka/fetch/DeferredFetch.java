@@ -45,7 +45,8 @@ final class DeferredFetch {
         }
         for (DeferredFetch fetch : fetches) {
             // A request that is older than any sample belongs to an earlier deferral.
-            double expectedMs = nowMs - fetch.requestMs > MAX_SAMPLE_MS && fetches.size() > 1 ? MAX_SAMPLE_MS : fetch.latencyMs;
+            double expectedMs =
+                    nowMs - fetch.requestMs > MAX_SAMPLE_MS && fetches.size() > 1 ? MAX_SAMPLE_MS : fetch.latencyMs;
             if (fetch.isPending && expectedMs <= limitMs) {
                 return true;
             }

@@ -138,7 +138,11 @@ public final class Fetcher implements AutoCloseable {
         long deadlineMs = sendRequests(current == endedDeferral ? Pacing.PERIODIC : Pacing.IMMEDIATE, nowMs);
         endedDeferral = current;
         if (!current.completion().isDone()
-                && !DeferredFetch.isAnyAwaited(brokers.values().stream().map(BrokerFetcher::getDeferredFetch).toList(), nowMs)) {
+                && !DeferredFetch.isAnyAwaited(
+                        brokers.values().stream()
+                                .map(BrokerFetcher::getDeferredFetch)
+                                .toList(),
+                        nowMs)) {
             current.completion().complete(null);
         }
         return deadlineMs;

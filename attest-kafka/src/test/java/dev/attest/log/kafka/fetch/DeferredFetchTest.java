@@ -29,8 +29,10 @@ class DeferredFetchTest {
     void silentBrokerDelaysOnlyOneCommit() {
         runDeferrals(30, 10, 10);
         second.recordRequest(nowMs);
-        assertThat(DeferredFetch.isAnyAwaited(List.of(first, second), nowMs + 50)).isTrue();
-        assertThat(DeferredFetch.isAnyAwaited(List.of(first, second), nowMs + 2 * PERIOD_MS)).isFalse();
+        assertThat(DeferredFetch.isAnyAwaited(List.of(first, second), nowMs + 50))
+                .isTrue();
+        assertThat(DeferredFetch.isAnyAwaited(List.of(first, second), nowMs + 2 * PERIOD_MS))
+                .isFalse();
     }
 
     /** Returns how many commits have waited for the second broker after the first one's response. */
