@@ -41,6 +41,7 @@ final class PositionPlan {
     private InputProgress progress;
     private boolean isMoved;
     private @Nullable Rewind rewind;
+    private @Nullable InputProgress repeatedReplayStart;
 
     PositionPlan(DamagedLog log, int partition, CommitHeader last, ResultPolicy policy) {
         this.log = log;
@@ -290,6 +291,7 @@ final class PositionPlan {
         rewind = log.isNamedAction() ? start : null;
         if (rewind != null) {
             progress = rewind.getProgress();
+            repeatedReplayStart = progress;
             return;
         }
         ReplayExpectation failed = Objects.requireNonNull(ReplayExpectation.fromProgress(progress, topic));
@@ -350,9 +352,22 @@ final class PositionPlan {
 
     /** Follows every move, since it needs the final position in the import topic. */
     void orderImports() {
-        if (isUncertain || ReplayExpectation.isPending(progress)) {
+        if ((isUncertain || ReplayExpectation.isPending(progress)) && !repeatsOrderedReplay()) {
             progress = ReplayPlanner.orderImports(log, partition, progress, policy);
         }
+    }
+
+    /** Returns whether a failed replay starts again with the same records and imports. A failover has known their original order. */
+    private boolean repeatsOrderedReplay() {
+        TaskImports imports =
+                progress.equals(repeatedReplayStart) ? TaskImports.findImports(log, partition, progress) : null;
+        if (imports == null) {
+            return false;
+        }
+        long endOffset = InputProbe.getOffsets(log, imports.partition()).end();
+        return progress.positions().keySet().stream()
+                .flatMap(name -> Stream.ofNullable(ReplayExpectation.fromProgress(progress, name)))
+                .anyMatch(expectation -> expectation.order().offsetBeforeResults() >= endOffset);
     }
 
     private List<TaskResults> listResults() {

@@ -525,8 +525,7 @@ class RegionFailoverTest extends RegionTestBase {
         Plan plan = catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
                 .getPlan();
         if (isRepeated) {
-            ResultPolicy policy = new ResultPolicy(false, false, false, /* mayExpireLate= */ true);
-            run.target.createProcess().runAction(log -> Resume.clearHalts(log, List.of(0), policy));
+            run.target.createProcess().runAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
             run.runFor(10_000);
             plan = catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
                     .getPlan();
