@@ -61,7 +61,7 @@ class Model:
         for pair in self.list_pairs(own, first): counts[pair] += 1; cost += (0.26 * (self.loads[pair] + counts[pair])) ** 2
         for replicas in self.list_replicas(first)[:2]:
             if 'local' in self.policy: cost += sum(not set(replicas) <= set(task) for task in own) / len(own) / 2
-            if 'latency' in self.policy and self.fault == 'slow' and VICTIM in replicas and any(VICTIM not in task for task in own): cost += 1e6
+            if 'latency' in self.policy and self.fault == 'slow' and VICTIM in replicas and ('leave' in self.policy or any(VICTIM not in task for task in own)): cost += 1e6
         return cost
 
     def draw_replication_ms(self, brokers, start_ms):
@@ -113,6 +113,6 @@ def compute_figures(layout, policy, seed):
 
 print('Means of three seeds | Healthy: p50, p99; transactions/s | Slow: without a replica | Slow: with one | Dead: others that stall')
 for layout in sys.argv[1:] or ['groups', 'groups-default-log', 'default']:
-    for policy in ('spread', 'local latency', 'local latency separate', 'local latency separate reserved', 'local latency per-set'):
+    for policy in ('spread', 'local latency', 'local latency separate', 'local latency separate leave', 'local latency separate reserved', 'local latency per-set'):
         means = [sum(values) / 3 for values in zip(*(compute_figures(layout, policy, seed) for seed in (1, 2, 3)))]
         print('{}, {} | {:.0f}, {:.0f}; {:.0f} | {:.0f}, {:.0f} | {:.0f}, {:.0f} | {:.1f}%'.format(layout, policy, *means), flush=True)

@@ -6,7 +6,9 @@ import dev.attest.log.TransactionWriter;
 import dev.attest.runtime.Backoff;
 import dev.attest.runtime.RandomIds;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,6 +59,11 @@ public final class CoordinatorBalancer {
 
     /** Bounds the rotations while the slowest broker keeps changing. */
     private static final long MAX_ROTATION_DELAY_MS = 240_000;
+
+    /** Sessions leave their own slow brokers a few at a time, and stop once this fraction of the other brokers' sessions has left. */
+    private static final double MAX_REMOTE_SHARE = 0.2;
+
+    private static final double LEAVE_PROBABILITY = 0.2;
 
     /** What an ID costs the session, as of one check. */
     private final class Costs {
@@ -129,6 +136,19 @@ public final class CoordinatorBalancer {
                     || (hasBusyQueue(sessionId) && gain >= MIN_QUEUE_GAIN_RATIO * computeQueueCost(sessionId));
         }
 
+        /** Returns the fraction of the sessions without a leader in {@code brokerIds} whose coordinator is on none of their leaders. */
+        double computeRemoteShare(List<Integer> brokerIds) {
+            return leaderIdsBySession.get().entrySet().stream()
+                    .filter(session -> Collections.disjoint(session.getValue(), brokerIds))
+                    .mapToInt(session -> Collections.disjoint(
+                                    session.getValue(),
+                                    listReplicas(session.getKey()).get(0))
+                            ? 1
+                            : 0)
+                    .average()
+                    .orElse(0);
+        }
+
         private boolean hasBusyQueue(UUID sessionId) {
             return utilizationPerId
                             * Arrays.stream(loads.countIds(sessionId)).max().orElse(0)
@@ -176,12 +196,15 @@ public final class CoordinatorBalancer {
         UUID bestId = createCandidate();
         if (costs != null) {
             double bestCost = costs.computeTotalCost(bestId);
-            int candidateCount = Math.min(
-                    MAX_CANDIDATE_COUNT,
-                    CANDIDATES_PER_PARTITION * costs.coordinators.brokerIds().size());
+            int partitionCount = costs.coordinators.brokerIds().size();
+            int candidateCount = Math.min(MAX_CANDIDATE_COUNT, CANDIDATES_PER_PARTITION * partitionCount);
+            BitSet triedPartitions = new BitSet();
             for (int index = 1; index < candidateCount; index++) {
                 UUID candidateId = createCandidate();
-                double cost = costs.computeTotalCost(candidateId);
+                // The other producers have the neighboring partitions.
+                int partition = CoordinatorMap.selectPartition(transactionalIds.apply(candidateId), partitionCount);
+                double cost = triedPartitions.get(partition) ? bestCost : costs.computeTotalCost(candidateId);
+                triedPartitions.set(partition);
                 if (cost < bestCost) {
                     bestId = candidateId;
                     bestCost = cost;
@@ -247,6 +270,14 @@ public final class CoordinatorBalancer {
         nextLatencyCheckMs = nowMs + MIN_CHECK_INTERVAL_MS;
         List<List<Integer>> replicas = current.listReplicas(sessionId);
         slowCoordinators.checkProducers(replicas, current.exposure::isUnavoidable, nowMs);
+        // Coordinators on the tasks' own slow broker double its delay, and share their marker queues with its other
+        // tasks.
+        if (slowCoordinators.isDegraded()
+                && current.exposure.computeExposedShare(replicas.get(0)) < 1
+                && random.nextDouble() < LEAVE_PROBABILITY
+                && current.computeRemoteShare(replicas.get(0)) < MAX_REMOTE_SHARE) {
+            slowCoordinators.suspectBrokers(replicas.get(0), nowMs);
+        }
         avoidedIndex = selectAvoidedIndex(replicas);
         int suspectCount = current.countSuspects(sessionId);
         if (suspectCount == 0

@@ -2,12 +2,14 @@ package dev.attest.commit;
 
 import dev.attest.log.TransactionWriter;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Finds the brokers that delay a session only through its coordinators. It compares the producers that are used in turn with each
@@ -26,6 +28,12 @@ final class SlowCoordinators {
     /** One pause of a broker or of this process falls into one interval. */
     private static final int MIN_SLOW_INTERVAL_COUNT = 2;
 
+    /** The lowest mean of an interval is about two thirds of the usual one. */
+    private static final double MAX_BASELINE_RATIO = 3;
+
+    /** Lets the baseline follow a lasting change of all brokers within minutes. */
+    private static final double BASELINE_GROWTH_PER_INTERVAL = 1.01;
+
     /** One producer's commits since the last check. */
     private static final class Samples {
         int commitCount;
@@ -37,6 +45,11 @@ final class SlowCoordinators {
     private final Samples[] samples = new Samples[TransactionWriter.MAX_TURN_COUNT];
     private final Map<Integer, Long> expiryTimesMs = new HashMap<>();
 
+    /** The lowest recent mean time of a commit request, under any ID. */
+    private double baselineMs = Double.POSITIVE_INFINITY;
+
+    private int degradedIntervalCount;
+
     SlowCoordinators() {
         clearSamples();
     }
@@ -44,6 +57,7 @@ final class SlowCoordinators {
     /** Follows a change of the session's producers. */
     void clearSamples() {
         Arrays.setAll(samples, index -> new Samples());
+        degradedIntervalCount = 0;
     }
 
     void recordCommit(int producerIndex, TransactionWriter.Timings timings) {
@@ -57,7 +71,12 @@ final class SlowCoordinators {
     /** Ends an interval. {@code replicas} has the brokers of each producer's partition of the transaction log. */
     void checkProducers(List<List<Integer>> replicas, IntPredicate isUnavoidable, long nowMs) {
         expiryTimesMs.values().removeIf(expiryMs -> expiryMs <= nowMs);
-        double limitMs = computeLimitMs();
+        double produceMs = findLowestMeanMs(producer -> producer.produceMs);
+        double coordinatorMs = findLowestMeanMs(producer -> producer.coordinatorMs);
+        updateBaseline(coordinatorMs);
+        // A slow coordinator also delays the batches, because their leader asks it. A healthy one replicates no slower
+        // than they do.
+        double limitMs = MAX_LATENCY_RATIO * (produceMs + Math.min(produceMs, coordinatorMs)) + MIN_EXCESS_MS;
         Set<Integer> slowIds = new HashSet<>();
         Set<Integer> fastIds = new HashSet<>();
         for (int index = 0; index < samples.length; index++) {
@@ -76,21 +95,32 @@ final class SlowCoordinators {
             }
         }
         slowIds.removeIf(brokerId -> fastIds.contains(brokerId) || isUnavoidable.test(brokerId));
-        slowIds.forEach(brokerId -> expiryTimesMs.put(brokerId, nowMs + SUSPICION_TIMEOUT_MS));
-        expiryTimesMs.keySet().removeIf(isUnavoidable::test);
+        suspectBrokers(slowIds, nowMs);
     }
 
-    /** A slow coordinator also delays the batches, because their leader asks it. A healthy one replicates no slower than they do. */
-    private double computeLimitMs() {
-        double produceMs = Double.POSITIVE_INFINITY;
-        double coordinatorMs = Double.POSITIVE_INFINITY;
-        for (Samples producer : samples) {
-            if (producer.commitCount > 0) {
-                produceMs = Math.min(produceMs, (double) producer.produceMs / producer.commitCount);
-                coordinatorMs = Math.min(coordinatorMs, (double) producer.coordinatorMs / producer.commitCount);
-            }
+    void suspectBrokers(Collection<Integer> brokerIds, long nowMs) {
+        brokerIds.forEach(brokerId -> expiryTimesMs.put(brokerId, nowMs + SUSPICION_TIMEOUT_MS));
+    }
+
+    /** Returns whether both coordinators are much slower than the session's earlier ones. Other brokers may be too. */
+    boolean isDegraded() {
+        return degradedIntervalCount >= MIN_SLOW_INTERVAL_COUNT;
+    }
+
+    private void updateBaseline(double coordinatorMs) {
+        if (Double.isFinite(coordinatorMs)) {
+            degradedIntervalCount =
+                    coordinatorMs > MAX_BASELINE_RATIO * baselineMs + MIN_EXCESS_MS ? degradedIntervalCount + 1 : 0;
+            baselineMs = Math.min(coordinatorMs, BASELINE_GROWTH_PER_INTERVAL * Math.max(1, baselineMs));
         }
-        return MAX_LATENCY_RATIO * (produceMs + Math.min(produceMs, coordinatorMs)) + MIN_EXCESS_MS;
+    }
+
+    private double findLowestMeanMs(ToLongFunction<Samples> getTotalMs) {
+        return Arrays.stream(samples)
+                .filter(producer -> producer.commitCount > 0)
+                .mapToDouble(producer -> (double) getTotalMs.applyAsLong(producer) / producer.commitCount)
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
     }
 
     /** Returns how many of {@code replicas} are suspected. */

@@ -42,6 +42,7 @@ class CoordinatorChoiceTest {
         final CoordinatorBalancer balancer;
         UUID sessionId;
         int turnIndex;
+        long nextCommitMs;
 
         Member(List<Integer> taskReplicas) {
             this.taskReplicas = taskReplicas;
@@ -75,6 +76,8 @@ class CoordinatorChoiceTest {
             List<Integer> replicas = findCoordinatorReplicas(turnIndex);
             long produceMs = drawReplicationMs(taskReplicas) + drawReplicationMs(replicas.subList(0, 1)) / 2;
             timings = new TransactionWriter.Timings(0, 0, 0, produceMs, drawReplicationMs(replicas));
+            // An ID is busy for about twice the time of its commit.
+            nextCommitMs = nowMs + produceMs + timings.endTransactionMs();
             return balancer.recordCommit(sessionId, turnIndex, writer, nowMs);
         }
     }
@@ -124,11 +127,24 @@ class CoordinatorChoiceTest {
     }
 
     @Test
+    void sessionsLeaveTheirOwnSlowBrokerAndReturnAfterItsRecovery() {
+        createGroups(18, 44);
+        runCommits(60_000);
+        replicationMsByBroker = brokerId -> brokerId == 5 ? SLOW_REPLICATION_MS : REPLICATION_MS;
+        assertThat(runCommits(60_000)).isLessThan(12);
+        assertThat(members).noneMatch(member -> member.listUsedBrokerIds().contains(5));
+
+        replicationMsByBroker = brokerId -> REPLICATION_MS;
+        runCommits(SlowCoordinators.SUSPICION_TIMEOUT_MS + 20_000);
+        assertThat(members).allMatch(member -> member.taskReplicas.containsAll(member.listUsedBrokerIds()));
+    }
+
+    @Test
     void slownessOfAllBrokersCausesFewRotations() {
         createGroups(18, 44);
         runCommits(120_000);
-        replicationMsByBroker = brokerId -> 2 * REPLICATION_MS;
-        assertThat(runCommits(120_000)).isLessThan(44);
+        replicationMsByBroker = brokerId -> SLOW_REPLICATION_MS;
+        assertThat(runCommits(120_000)).isLessThan(44 / 2);
     }
 
     @Test
@@ -178,7 +194,7 @@ class CoordinatorChoiceTest {
         int rotationCount = 0;
         for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs += PERIOD_MS) {
             for (Member member : members) {
-                if (member.commitTransaction()) {
+                if (nowMs >= member.nextCommitMs && member.commitTransaction()) {
                     member.rotate();
                     rotationCount++;
                 }
