@@ -44,6 +44,9 @@ public interface LogReader extends AutoCloseable {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** A hint that periodic fetches which return little need not be more frequent than {@code intervalMs}. */
+    default void setMinFetchIntervalMs(int intervalMs) {}
+
     /** Runs the pending wakeups of batches that cursors can already return, on the calling thread. */
     default void deliverWakeups() {}
 

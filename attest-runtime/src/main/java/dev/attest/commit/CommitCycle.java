@@ -226,6 +226,8 @@ public final class CommitCycle implements AutoCloseable {
     /** Finishes and starts transactions, or replaces the session. Returns whether tasks need another step. */
     public boolean poll() {
         boolean needsStep = committer.poll();
+        inputReader.setMinFetchIntervalMs(FetchPolicy.computeFetchIntervalMs(
+                committer.hasRegularTransaction() ? scheduling.getNowMs() - lastSealMs : 0));
         Session session = getReadySession();
         if (session == null) {
             arrivals.getTasks().clear();

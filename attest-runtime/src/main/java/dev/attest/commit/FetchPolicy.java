@@ -16,6 +16,12 @@ final class FetchPolicy {
     /** Inputs are merged with each other as they arrive. */
     private static final long MAX_INTERVAL_MS = 250;
 
+    /** Periodic fetches are this fraction of a pending commit's age apart. Their records wait for its end anyway. */
+    private static final double FETCH_INTERVAL_FRACTION = 0.25;
+
+    /** The interval of deferred fetches with the default commit interval. */
+    private static final int MAX_FETCH_INTERVAL_MS = 100;
+
     private final long intervalMs;
     private double averageDelayMs = SUSPENDED_DELAY_MS;
 
@@ -27,6 +33,11 @@ final class FetchPolicy {
     void recordCycle(long periodMs, long processingMs) {
         double delayMs = (double) processingMs * intervalMs / Math.max(Math.max(1, intervalMs), periodMs);
         averageDelayMs += SMOOTHING_FACTOR * (delayMs - averageDelayMs);
+    }
+
+    /** Returns the shortest useful interval of periodic fetches while a commit has been pending for {@code pendingMs}. */
+    static int computeFetchIntervalMs(long pendingMs) {
+        return (int) Math.min(MAX_FETCH_INTERVAL_MS, FETCH_INTERVAL_FRACTION * pendingMs);
     }
 
     /** Selects periodic fetches for the next commits. */

@@ -49,6 +49,14 @@ final class KafkaLogReader implements LogReader, Client {
     }
 
     @Override
+    public void setMinFetchIntervalMs(int intervalMs) {
+        Fetcher fetcher = activeFetcher;
+        if (fetcher != null) {
+            fetcher.setMinIntervalMs(intervalMs);
+        }
+    }
+
+    @Override
     public CompletableFuture<?> deferFetches(long delayMs) {
         Fetcher fetcher = activeFetcher;
         return fetcher == null ? CompletableFuture.completedFuture(null) : fetcher.deferFetches(delayMs);

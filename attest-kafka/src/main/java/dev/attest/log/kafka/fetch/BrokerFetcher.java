@@ -185,6 +185,11 @@ final class BrokerFetcher {
         return deadlineMs;
     }
 
+    /** A configured interval of 0 turns the pacing off. */
+    void setMinIntervalMs(int intervalMs) {
+        pacer.setIntervalMs(Math.max(settings.intervalMs(), settings.intervalMs() == 0 ? 0 : intervalMs));
+    }
+
     /** See {@link TieredReadDetector#checkSlowFetch}. */
     long checkSlowBacklogFetch(long nowMs) {
         return tieredReads.checkSlowFetch(nowMs);

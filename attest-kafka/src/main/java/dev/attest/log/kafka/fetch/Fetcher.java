@@ -61,6 +61,7 @@ public final class Fetcher implements AutoCloseable {
     /** The last deferral whose requests were sent. */
     private Deferral endedDeferral = deferral;
 
+    private volatile int minIntervalMs;
     private boolean isClosed;
     private long nextRoutingNanos = System.nanoTime();
 
@@ -102,6 +103,11 @@ public final class Fetcher implements AutoCloseable {
         deferral = new Deferral(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs), new CompletableFuture<>());
         wakeUp();
         return deferral.completion();
+    }
+
+    /** Implements {@link dev.attest.log.LogReader#setMinFetchIntervalMs}. Thread-safe. */
+    public void setMinIntervalMs(int intervalMs) {
+        minIntervalMs = intervalMs;
     }
 
     public int getMaxPartitionBytes() {
@@ -198,6 +204,7 @@ public final class Fetcher implements AutoCloseable {
         for (Map.Entry<Node, List<Demand>> entry : demandsByBroker.entrySet()) {
             BrokerFetcher broker = brokers.computeIfAbsent(
                     entry.getKey().id(), id -> new BrokerFetcher(id, settings, connections, handler, completions::add));
+            broker.setMinIntervalMs(minIntervalMs);
             // All responses together stay near half of the memory limit.
             int maxBytes = (int) Math.min(settings.maxBytes(), queues.getTotalLimitBytes() / (2L * brokers.size()));
             int shareBytes = (int) Math.min(settings.maxPartitionBytes(), queues.getShareBytes());

@@ -2,13 +2,17 @@ package dev.attest.log.kafka.fetch;
 
 /** Spaces the fetches to one broker while they return little: the cost of a fetch hardly depends on its size. */
 final class PollPacer {
-    private final int intervalMs;
     private final int minBytes;
+    private int intervalMs;
     private long fetchAtMs;
 
     PollPacer(int intervalMs, int minBytes) {
         this.intervalMs = intervalMs;
         this.minBytes = minBytes;
+    }
+
+    void setIntervalMs(int intervalMs) {
+        this.intervalMs = intervalMs;
     }
 
     void recordResponse(long fetchedBytes, long sentMs) {

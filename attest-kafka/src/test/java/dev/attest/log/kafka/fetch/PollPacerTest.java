@@ -19,6 +19,16 @@ class PollPacerTest {
     }
 
     @Test
+    void shorterIntervalEndsALongDelay() {
+        pacer.setIntervalMs(100);
+        pacer.recordResponse(1, 1_000);
+        assertThat(pacer.computeDelayMs(1_030)).isEqualTo(70);
+
+        pacer.setIntervalMs(20);
+        assertThat(pacer.computeDelayMs(1_030)).isZero();
+    }
+
+    @Test
     void clockThatIsSetBackEndsTheDelay() {
         pacer.recordResponse(1, 1_000);
         assertThat(pacer.computeDelayMs(500)).isZero();
