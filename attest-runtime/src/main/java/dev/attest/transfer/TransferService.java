@@ -5,6 +5,7 @@ import dev.attest.peer.PeerNetwork;
 import dev.attest.peer.PeerService;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.TransferSettings;
+import dev.attest.store.FileChunk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,11 @@ public final class TransferService {
 
     public long getMinBytes() {
         return settings.minBytes();
+    }
+
+    /** Under a low rate limit, the pause after a full chunk would look like a stuck copy, and a stopping owner would exit. */
+    int computeChunkBytes() {
+        return (int) Math.min(FileChunk.MAX_BYTES, settings.bytesPerSecond());
     }
 
     void addServer(int partition, CheckpointServer server) {

@@ -17,7 +17,12 @@ public interface CheckpointReceiver extends AutoCloseable {
      *
      * @throws StoreException if they do not fit on the disk
      */
-    List<FileChunk> listMissingChunks();
+    List<FileChunk> listMissingChunks(int maxChunkBytes);
+
+    /** Like {@link #listMissingChunks(int)}, with chunks of {@link FileChunk#MAX_BYTES}. */
+    default List<FileChunk> listMissingChunks() {
+        return listMissingChunks(FileChunk.MAX_BYTES);
+    }
 
     TransferProgress getProgress();
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.control.WireWriter;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.invariant.EvidenceIsTrue;
@@ -339,7 +338,6 @@ class TransferTest extends LoadedFleetTestBase {
     }
 
     @Test
-    @KnownBug("the stopping owner is alive")
     void stoppingOwnerWaitsForAChunkThatOutlastsItsTimeout() {
         WorkerProcess leaving = stopOwnerDuringTransfer(/* transferSeconds= */ 1_400);
 

@@ -100,14 +100,14 @@ final class CheckpointInstaller implements CheckpointReceiver {
     }
 
     @Override
-    public List<FileChunk> listMissingChunks() {
+    public List<FileChunk> listMissingChunks(int maxChunkBytes) {
         long missingBytes = totalBytes - receivedBytes.get();
         long freeBytes = directory.getFreeBytes();
         if (missingBytes > freeBytes) {
             throw new StoreException(
                     "the checkpoint needs " + missingBytes + " bytes, but only " + freeBytes + " are free", null);
         }
-        return writer.listChunks();
+        return writer.listChunks(maxChunkBytes);
     }
 
     @Override

@@ -23,6 +23,7 @@ final class ChunkWriter {
     private final TaskDirectory directory;
     private final List<FileReference> files;
     private FileSystem.@Nullable WritableFile output;
+    private int chunkBytes = FileChunk.MAX_BYTES;
     private int fileIndex;
     private long position;
 
@@ -31,18 +32,20 @@ final class ChunkWriter {
         this.files = files;
     }
 
-    List<FileChunk> listChunks() {
+    /** Also sets the size that {@link #writeChunk} expects. */
+    List<FileChunk> listChunks(int maxChunkBytes) {
+        chunkBytes = maxChunkBytes;
         List<FileChunk> chunks = new ArrayList<>();
         for (FileReference file : files) {
-            for (long start = 0; start < file.getDiskBytes(); start += FileChunk.MAX_BYTES) {
+            for (long start = 0; start < file.getDiskBytes(); start += chunkBytes) {
                 chunks.add(createChunk(file, start));
             }
         }
         return chunks;
     }
 
-    private static FileChunk createChunk(FileReference file, long start) {
-        return new FileChunk(file.id(), start, (int) Math.min(FileChunk.MAX_BYTES, file.getDiskBytes() - start));
+    private FileChunk createChunk(FileReference file, long start) {
+        return new FileChunk(file.id(), start, (int) Math.min(chunkBytes, file.getDiskBytes() - start));
     }
 
     /** Writes the content of the next of {@link #listChunks}. */
@@ -59,7 +62,7 @@ final class ChunkWriter {
             output.append(content);
             position += chunk.length();
             boolean isComplete = position == file.getDiskBytes();
-            if (isComplete || position % SYNC_INTERVAL_BYTES == 0) {
+            if (isComplete || position % SYNC_INTERVAL_BYTES < chunk.length()) {
                 output.sync();
             }
             if (isComplete) {
