@@ -135,8 +135,10 @@ final class DegradationDetector {
         }
     }
 
+    /** A new process is slow until its code is compiled, for which it needs its tasks. */
     private boolean shouldStartTrial(Member member, long nowMs) {
         return deficits.isFallingBehind(member, nowMs)
+                && nowMs - member.getStartMs() >= context.timing().clusterStartMs()
                 && evacuations.isEmpty()
                 && nowMs >= nextTrialMs
                 && !exemptionEndsMs.containsKey(member.getId());

@@ -124,7 +124,7 @@ final class MoveReconciler {
                 && assignment.standbys.contains(receiver)
                 && receiver.isAvailable()
                 && !receiver.isBlocked(assignment.task)
-                && !receiver.missesBroker()
+                && !receiver.missesMoreBrokersThan(owner)
                 && !receiver.lagsBehind(owner)
                 && !receiver.isReceivingFiles()
                 && !receiver.isWarmUpPending(assignment.task)

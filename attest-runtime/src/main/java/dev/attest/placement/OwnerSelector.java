@@ -93,7 +93,7 @@ final class OwnerSelector {
         handOver(
                 assignment,
                 owner,
-                worker -> worker.isAvailable()
+                worker -> (worker.isAvailable() || (worker.status() == Status.LEAVING && !worker.isDegraded()))
                         && !worker.missesBroker()
                         && (!worker.hasRecentSpeed() || worker.isMuchFasterThan(owner)));
     }

@@ -5,6 +5,8 @@ import dev.attest.task.PhaseName;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * Lets stopping workers that share a task exit one after another, in the order of their signals. Each runs its tasks until
@@ -18,12 +20,19 @@ final class StopOrder {
     private final ClusterView cluster;
     private final long smallCopyBytes;
 
+    /** The disks that are back, in a process that can run no task yet. */
+    private final Set<UUID> refusingDirectories;
+
     /** The workers that cannot exit before another has restarted. */
     private final Set<WorkerView> queuedWorkers = new HashSet<>();
 
     StopOrder(ClusterView cluster, List<Assignment> assignments, long smallCopyBytes) {
         this.cluster = cluster;
         this.smallCopyBytes = smallCopyBytes;
+        refusingDirectories = cluster.workers.stream()
+                .filter(worker -> worker.departure().isAwaitingAgreement())
+                .map(worker -> worker.id().directoryId())
+                .collect(Collectors.toSet());
         for (Assignment assignment : assignments) {
             if (assignment.owner != null && awaitsStandby(assignment)) {
                 List<WorkerView> receivers = assignment.standbys.stream()
@@ -32,7 +41,7 @@ final class StopOrder {
                 queuedWorkers.addAll(receivers.isEmpty() ? List.of(assignment.owner) : receivers);
             }
         }
-        queuedWorkers.removeIf(worker -> !mayWait(worker));
+        queuedWorkers.removeIf(worker -> !mayWait(worker) || worker.isDegraded());
     }
 
     /** Returns whether the owner keeps the task for now: its exit would come no sooner, and its code is compiled. */
@@ -76,7 +85,7 @@ final class StopOrder {
     }
 
     private static boolean mayWait(WorkerView worker) {
-        return worker.departure().mayAwaitRestarts() && !worker.isCutOff() && !worker.isDegraded();
+        return worker.departure().mayAwaitRestarts() && !worker.isCutOff();
     }
 
     private static boolean canReceive(TaskView task, WorkerView owner, WorkerView worker) {
@@ -85,16 +94,22 @@ final class StopOrder {
 
     /** A simultaneous stop of both copies is more often a scale-down than a restart, and a small copy is cheap. */
     private boolean isAwaited(TaskView task, WorkerView owner, WorkerView standby) {
+        if (refusingDirectories.contains(standby.id().directoryId())) {
+            return false;
+        }
         if (standby.status() != Status.LEAVING) {
             return standby.status() != Status.GONE && !standby.isBlocked(task);
         }
         long gapMs =
                 Math.abs(owner.departure().durationMs() - standby.departure().durationMs());
-        return !standby.departure().isAwaitingAgreement()
-                && (gapMs > SIMULTANEOUS_STOP_MS || cluster.getCopyBytes(task) > smallCopyBytes);
+        return gapMs > SIMULTANEOUS_STOP_MS || cluster.getCopyBytes(task) > smallCopyBytes;
     }
 
+    /** The tasks of a degraded worker should leave it soon, so it stops first. */
     private static boolean stopsBefore(WorkerView first, WorkerView second) {
+        if (first.isDegraded() != second.isDegraded()) {
+            return first.isDegraded();
+        }
         long leadMs = first.departure().durationMs() - second.departure().durationMs();
         return leadMs != 0
                 ? leadMs > 0

@@ -121,6 +121,11 @@ record WorkerView(
         return !reachability.unreachable().isEmpty();
     }
 
+    /** A broker that {@code owner} misses too already delays the task there. */
+    boolean missesMoreBrokersThan(WorkerView owner) {
+        return !owner.reachability.unreachable().containsAll(reachability.unreachable());
+    }
+
     /** A transfer of files uses all of a core, but not for long. */
     boolean isReceivingFiles() {
         return copies.values().stream().anyMatch(copy -> copy.transfer() != null);

@@ -34,7 +34,8 @@ final class ChunkStream implements AutoCloseable {
         this.client = client;
         this.receiver = receiver;
         scheduling = client.scheduling();
-        missingChunks = new ArrayDeque<>(receiver.listMissingChunks(client.service().computeChunkBytes()));
+        missingChunks =
+                new ArrayDeque<>(receiver.listMissingChunks(client.service().computeChunkBytes()));
     }
 
     /** Returns whether all chunks are written and synced. */

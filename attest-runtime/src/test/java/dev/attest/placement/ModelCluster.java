@@ -39,7 +39,10 @@ final class ModelCluster {
         final int threadCount;
         Status status = Status.AVAILABLE;
         boolean isLagging;
+        boolean isDegraded;
+        Reachability reachability = Reachability.UNKNOWN;
         long leavingMs;
+        boolean isAwaitingAgreement;
         boolean mayAwaitRestarts;
 
         final Map<Integer, CopyReport> copies = new TreeMap<>();
@@ -162,15 +165,19 @@ final class ModelCluster {
                         worker.threadCount,
                         worker.copies,
                         blockedPartitions,
-                        Reachability.UNKNOWN,
+                        worker.reachability,
                         false,
                         false,
-                        worker.isLagging
-                                ? new SpeedReport(new Speed(50, 100), true, false, SpeedReport.MIN_LAGGING_WAIT_MS, 0)
-                                : null,
-                        false,
+                        new SpeedReport(
+                                new Speed(50, 100),
+                                true,
+                                false,
+                                worker.isLagging ? SpeedReport.MIN_LAGGING_WAIT_MS : 0,
+                                0),
+                        worker.isDegraded,
                         worker.status == Status.LEAVING
-                                ? new WorkerView.Departure(worker.leavingMs, false, worker.mayAwaitRestarts)
+                                ? new WorkerView.Departure(
+                                        worker.leavingMs, worker.isAwaitingAgreement, worker.mayAwaitRestarts)
                                 : WorkerView.Departure.NONE);
     }
 
@@ -192,9 +199,11 @@ final class ModelCluster {
                 }
             }
             for (Logged<Claim> claim : next.owner() == null ? List.<Logged<Claim>>of() : claims.get(partition)) {
+                Worker holder = workers.get(claim.value().worker());
                 assertThat(next.revokedClaims().contains(claim.offset()))
-                        .as("exactly the claims of failed workers are revoked")
-                        .isEqualTo(hasFailed(workers.get(claim.value().worker()))
+                        .as(
+                                "exactly the claims of failed workers, and of a degraded one that loses all tasks, are revoked")
+                        .isEqualTo((hasFailed(holder) || (holder.isDegraded && ownsNothingAfter(plan, holder)))
                                 && !claim.value().worker().equals(next.owner()));
             }
             placements[partition] = next;
@@ -208,11 +217,17 @@ final class ModelCluster {
             assertThat(next.status).isEqualTo(Status.LEAVING);
             assertThat(getPhase(next, partition)).isIn(PhaseName.STANDBY, PhaseName.RUNNING);
             assertThat(createView(next).isRunningTasks()).isTrue();
-            if (previous != null && isRunning(previous, partition)) {
+            if (previous != null && isRunning(previous, partition) && !previous.isDegraded) {
                 assertThat(previous.status).isEqualTo(Status.LEAVING);
                 assertThat(previous.leavingMs).isGreaterThanOrEqualTo(next.leavingMs);
             }
         }
+    }
+
+    private boolean ownsNothingAfter(List<Placement> plan, Worker worker) {
+        Placement[] next = placements.clone();
+        plan.forEach(placement -> next[placement.partition()] = placement);
+        return Stream.of(next).noneMatch(placement -> worker.id.equals(placement.owner()));
     }
 
     private static boolean hasFailed(Worker worker) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.WorkerId;
+import dev.attest.membership.Reachability;
 import dev.attest.placement.ModelCluster.Worker;
 import dev.attest.placement.TargetPlanner.Scope;
 import dev.attest.placement.WorkerView.Status;
@@ -428,6 +429,85 @@ class PlannerTest {
 
         assertThat(cluster.listTasks(standby)).hasSize(workerCount == 2 ? 1 : 0);
         assertThat(cluster.ownerChangeCount).isEqualTo(1);
+    }
+
+    @Test
+    void leavingOwnerWaitsForALaggingStandbyInsteadOfBuildingACopy() {
+        ModelCluster cluster = startCluster(1, 3, 1, 1);
+        Worker standby = cluster.workers.get(cluster.placements[0].standbys().get(0));
+        standby.isLagging = true;
+
+        stopWorker(cluster.workers.get(cluster.placements[0].owner()), 0);
+        cluster.converge();
+        assertThat(cluster.ownerChangeCount + cluster.restoreCount).isZero();
+
+        standby.isLagging = false;
+        cluster.converge();
+        assertThat(cluster.listTasks(standby)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void degradedWorkerMovesItsTasksToAStoppingStandby(boolean isStopping) {
+        ModelCluster cluster = startCluster(12, 3, 1, 1);
+        Worker earlier = cluster.listAvailable().get(0);
+        Worker degraded = cluster.listAvailable().get(1);
+        Worker absent = cluster.listAvailable().get(2);
+        for (int partition = 0; partition < 12; partition++) {
+            cluster.placements[partition] = partition < 6
+                    ? new Placement(partition, earlier.id, List.of(absent.id), List.of())
+                    : new Placement(partition, degraded.id, List.of(earlier.id), List.of());
+        }
+        IntStream.range(0, 10).forEach(round -> cluster.advanceWorkers());
+        cluster.addWorkers(1);
+        cluster.scope = Scope.REPAIR;
+        absent.status = Status.ABSENT;
+        stopWorker(earlier, 5_000);
+        degraded.isDegraded = true;
+        degraded.isLagging = true;
+        if (isStopping) {
+            stopWorker(degraded, 0);
+        }
+
+        cluster.converge();
+
+        assertThat(cluster.listTasks(earlier)).hasSize(12);
+        assertThat(cluster.restoreCount).isZero();
+    }
+
+    @Test
+    void leavingOwnerDoesNotWaitForAStandbyThatReturnedWithAnotherDefinition() {
+        ModelCluster cluster = startCluster(1, 3, 1, 1);
+        Worker standby = cluster.workers.get(cluster.placements[0].standbys().get(0));
+        Worker restarted = cluster.restartWorker(standby);
+        standby.status = Status.ABSENT;
+        restarted.status = Status.LEAVING;
+        restarted.isAwaitingAgreement = true;
+
+        stopWorker(cluster.workers.get(cluster.placements[0].owner()), 5_000);
+        cluster.converge();
+
+        assertThat(cluster.listTasks(cluster.listAvailable().get(0))).hasSize(1);
+    }
+
+    private static void stopWorker(Worker worker, long elapsedMs) {
+        worker.status = Status.LEAVING;
+        worker.leavingMs = elapsedMs;
+        worker.mayAwaitRestarts = true;
+    }
+
+    @Test
+    void workerThatMissesABrokerGetsTasksOnlyFromAnOwnerThatMissesItToo() {
+        ModelCluster cluster = startCluster(4, 1, 1, 1);
+        Worker owner = cluster.listAvailable().get(0);
+        Worker added = cluster.addWorkers(1).get(0);
+        added.reachability = new Reachability(List.of(0), List.of(1));
+        cluster.converge();
+        assertThat(cluster.listTasks(added)).isEmpty();
+
+        owner.reachability = added.reachability;
+        cluster.converge();
+        assertThat(cluster.listTasks(added)).hasSize(2);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.attest.faults.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -132,8 +133,9 @@ class FastRollingRestartTest {
         for (int index = 0; index < WORKER_COUNT; index++) {
             workers.add(application.startWorkerInZone(hasZones ? "zone" + index % ZONE_COUNT : ""));
         }
+        Arrays.setAll(application.rates, partition -> random.nextInt(20) == 0 ? 1_000 : 150);
         application.waitUntilRunning();
-        application.scheduler.runFor(20_000);
+        application.scheduler.runFor(40_000);
         application.copyBytes = 140 << 20;
         application.scheduler.runFor(3_000);
         assertThat(application.hasAllStandbys()).isTrue();

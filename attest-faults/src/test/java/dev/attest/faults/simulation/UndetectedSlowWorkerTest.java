@@ -55,6 +55,22 @@ class UndetectedSlowWorkerTest extends EvenLoadTestBase {
         assertWaitsAreBounded();
     }
 
+    /** A trial would leave it without tasks for two minutes. */
+    @Test
+    void restartedWorkerKeepsItsTasksWhileItsCodeIsCompiled() {
+        startHealthyLoad();
+        fleet.machines().get(0).setOnNextStart(this::prepareProcess);
+        getProcess(0).requestStop();
+        runFor(10_000);
+        assertThat(countTasks(0)).isEqualTo(TASK_COUNT / 3);
+
+        getProcess(0).getHardware().setRecordCost(/* cpuMicros= */ 100_000, /* readCount= */ 0);
+        runFor(15_000);
+
+        assertThat(waits.getLongestWaitMs()).as(LONGEST_WAIT).isGreaterThan(4_000);
+        assertThat(countTasks(0)).isEqualTo(TASK_COUNT / 3);
+    }
+
     private void startHealthyLoad() {
         startLoad(3, 1);
         waits.setLimitMs(Long.MAX_VALUE);
