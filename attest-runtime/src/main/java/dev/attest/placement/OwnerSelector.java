@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a task whose owner cannot keep it to the copy that can run it soonest, whatever the target says. */
 final class OwnerSelector {
-    /** A longer wait delays the leaving worker's own restart, so that the steps of a rolling restart pile up. */
+    /** The time for which a stop that may not await restarts waits for a warm-up. */
     static final long MAX_WARM_UP_WAIT_MS = 5_000;
+
+    /** The same for any other stop. Each wait also delays the later stops, whose grace period is commonly 120 s. */
+    static final long MAX_ORDERED_WARM_UP_WAIT_MS = 45_000;
 
     private final ClusterView cluster;
     private final ReconcilerSettings settings;
@@ -166,9 +169,7 @@ final class OwnerSelector {
         }
         // A leaving owner still runs the task. It does not wait for transfers of other tasks, which defer the warm-up.
         boolean awaitsReceiver = owner.status() == Status.LEAVING
-                && ((best.isWarmUpPending(task)
-                                && !best.isReceivingFiles()
-                                && owner.departure().durationMs() < MAX_WARM_UP_WAIT_MS)
+                && ((best.isWarmUpPending(task) && !best.isReceivingFiles() && mayAwaitWarmUp(owner))
                         || (owner.hasPhase(task, PhaseName.RUNNING) && !fitsInBatch(task, best)));
         boolean lacksCapacity =
                 owner.isDegraded() && owner.acceptsTasks() && (best.isLagging() || !best.isMuchFasterThan(owner));
@@ -181,6 +182,13 @@ final class OwnerSelector {
             addLoad(assignment, best);
         }
         return true;
+    }
+
+    private static boolean mayAwaitWarmUp(WorkerView owner) {
+        return owner.departure().durationMs()
+                < (owner.departure().mayAwaitRestarts() && !owner.isDegraded() && !owner.isCutOff()
+                        ? MAX_ORDERED_WARM_UP_WAIT_MS
+                        : MAX_WARM_UP_WAIT_MS);
     }
 
     /** A batch at most doubles the load that {@code receiver} runs, so a slow one lags before it has all tasks. */

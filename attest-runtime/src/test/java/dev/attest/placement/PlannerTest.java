@@ -397,6 +397,22 @@ class PlannerTest {
     }
 
     @Test
+    void ownerThatHasWaitedForARestartAlsoWaitsForTheWarmUp() {
+        ModelCluster cluster = startCluster(1, 2, 1, 1);
+        Worker owner = cluster.workers.get(cluster.placements[0].owner());
+        Worker standby = cluster.workers.get(cluster.placements[0].standbys().get(0));
+        standby.copies.replaceAll((partition, copy) -> copy.withWarmUpPending(true));
+
+        stopWorker(owner, 15_000);
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].owner()).isEqualTo(owner.id);
+
+        stopWorker(owner, OwnerSelector.MAX_ORDERED_WARM_UP_WAIT_MS);
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].owner()).isEqualTo(standby.id);
+    }
+
+    @Test
     void leavingOwnerAtMostDoublesTheLoadOfARestartedWorker() {
         ModelCluster cluster = startCluster(16, 2, 1, 1);
         Worker leaving = cluster.listAvailable().get(0);
