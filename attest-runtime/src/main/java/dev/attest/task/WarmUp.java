@@ -26,7 +26,7 @@ public final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
 
     /** A multiple of the invocation count at which the launcher lets the optimizing compiler start. */
-    private static final int MAX_RECORD_COUNT = 400_000;
+    private static final int MAX_RECORD_COUNT = 600_000;
 
     /** A run's size follows the input rate, so this shortens the warm-up of a lightly loaded application. */
     private static final int MAX_RUN_COUNT = 400;
@@ -38,7 +38,7 @@ public final class WarmUp {
     private static final long TIMEOUT_MS = 10_000;
 
     /** How long a copy may stay behind its changelog for its runs. */
-    private static final long COPY_TIMEOUT_MS = 250;
+    private static final long COPY_TIMEOUT_MS = 1_000;
 
     /** How long copies that read their changelog defer the runs. A long rebuild must not delay other handovers. */
     private static final long MAX_DEFERRAL_MS = 5_000;
