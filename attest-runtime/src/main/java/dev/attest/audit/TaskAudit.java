@@ -57,6 +57,7 @@ public final class TaskAudit {
     /** It also does so this long after the last one if any output has grown, so that those offsets can expire. A short truncation delay lowers it. */
     private static final long MAX_IDLE_INTERVAL_MS = 600_000;
 
+    private static final double GOLDEN_RATIO = 1.618_033_988_75;
     private static final long RETRY_DELAY_MS = 5_000;
     /** A partition that has lost its tail may never reach the end that it reported. */
     static final long PROGRESS_TIMEOUT_MS = 30_000;
@@ -505,6 +506,14 @@ public final class TaskAudit {
         return indexRetention == null || !context.hasCheckpoints()
                 ? auditedCommit
                 : indexRetention.pollReleasedCommit(auditedCommit);
+    }
+
+    /** Moves a first round that is not due yet to a later tick of the interval, which differs between tasks. */
+    public void delayFirstRound() {
+        if (round == null && auditedCommit == null && nextRoundMs > scheduling.getNowMs()) {
+            double fraction = 0.2 + 0.6 * (getTask() * GOLDEN_RATIO % 1);
+            nextRoundMs += (long) (fraction * computeIntervalMs(context.settings()) / TICK_MS) * TICK_MS;
+        }
     }
 
     /** Makes the next round start as soon as no other is in progress. */

@@ -38,6 +38,8 @@ public final class CommitCycle implements AutoCloseable {
     /** After a seal, the producer's thread encodes and sends the batches in about this time. */
     private static final long SEND_PAUSE_MS = 8;
 
+    private static final long MIN_BUSY_PROCESSING_MS = 5;
+
     /** An acquisition that takes longer does not wait for the core. */
     private static final long MAX_ACQUISITION_PAUSE_MS = 400;
 
@@ -194,6 +196,11 @@ public final class CommitCycle implements AutoCloseable {
         long nowMs = scheduling.getNowMs();
         long endMs = arrivals.isEmpty() ? sendEndMs : Math.max(sendEndMs, acquisitionEndMs);
         return Math.max(nowMs, endMs) - nowMs;
+    }
+
+    /** Returns whether the input of the next commit has already taken a twentieth of the default interval. */
+    public boolean isBusy() {
+        return processingMs >= MIN_BUSY_PROCESSING_MS;
     }
 
     /** Precedes a step of all tasks. */

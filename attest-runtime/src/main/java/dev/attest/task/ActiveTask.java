@@ -58,6 +58,8 @@ final class ActiveTask implements Participant {
     /** A commit whose offset shows that the changelog has lost its tail, and the halt that reports it. */
     private record LostTail(CommittedRecord record, Request<Long> publication) {}
 
+    private static final long MIN_BUSY_RECORD_COUNT = 1_000;
+
     private final VerifiedState state;
     private final SessionClaim claim;
     private final TaskStore store;
@@ -99,6 +101,7 @@ final class ActiveTask implements Participant {
 
     private boolean isInFlight;
     private boolean hasCaughtUp;
+    private boolean hasDelayedAudit;
     private boolean isWaitingForThread;
     private long enlistedBytes;
     private long sealedBytes;
@@ -246,6 +249,7 @@ final class ActiveTask implements Participant {
     /** Processes a few slices of input, unless memory is short. Returns false if the store held it back. */
     boolean processInput() {
         checkStore();
+        delayAuditIfBusy();
         audit.advanceRounds(store.getLastCommit(), chainMonitor.getCheckedEpoch());
         if (growth.isRewriteDue() || snapshots.needsRewrite() || erasures.needsRewrite()) {
             repair.requestRewrite();
@@ -278,6 +282,16 @@ final class ActiveTask implements Participant {
             host.getCommitCycle().markCaughtUp(changelog.partition(), this);
         }
         return true;
+    }
+
+    /** The first round reads the changelog since the last one, for which a new owner with much input has no CPU time. */
+    private void delayAuditIfBusy() {
+        if (!hasDelayedAudit
+                && execution.getProcessedCount() >= MIN_BUSY_RECORD_COUNT
+                && host.getCommitCycle().isBusy()) {
+            hasDelayedAudit = true;
+            audit.delayFirstRound();
+        }
     }
 
     private void readChangelog() {
