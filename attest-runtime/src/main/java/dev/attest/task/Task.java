@@ -166,6 +166,12 @@ public final class Task {
         return phase instanceof Running;
     }
 
+    /** Returns whether the task is being acquired, or processes the input that waited for that. */
+    public boolean isArriving() {
+        return phase instanceof Acquiring
+                || (phase instanceof Running running && !running.task().hasCaughtUp());
+    }
+
     /**
      * Returns whether the task's wakeups and deadlines cover all that it waits for, apart from periodic maintenance.
      * Otherwise it also polls what the tasks share, such as the commit cycle.

@@ -258,6 +258,7 @@ final class TaskLoop extends Loop {
             if (!warmUp.replaceStep(task, this, isLeaving)) {
                 task.step(this, isLeaving);
             }
+            setArriving(task.isArriving());
             if (!task.isEventDriven()) {
                 joinNextStep();
             }

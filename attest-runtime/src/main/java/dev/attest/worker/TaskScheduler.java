@@ -46,7 +46,12 @@ final class TaskScheduler {
     /** During a backlog rounds are frequent, and a step that only waits for its turn finds nothing in the CPU cache. */
     private static final long BACKLOG_IDLE_INTERVAL_MS = 50;
 
+    /** The input that a new owner processes as {@link Role#ARRIVING}. */
+    private static final long MAX_ARRIVAL_RECORDS = 4_096;
+
     private enum Role {
+        /** Precedes each step of another task: a new owner's input has already waited for a failover. */
+        ARRIVING(64_000, 2_000),
         /** A turn is in proportion to the input lag, so that tasks with different rates catch up together. */
         RUNNING(16_000, 2_000),
         /** Long turns keep a task's keys in the CPU cache, and give a commit fewer parts (journal/backlog.md). */
@@ -65,7 +70,7 @@ final class TaskScheduler {
         }
 
         boolean isProcessing() {
-            return this == RUNNING || this == BACKLOG;
+            return this == ARRIVING || this == RUNNING || this == BACKLOG;
         }
     }
 
@@ -74,6 +79,7 @@ final class TaskScheduler {
     private final BooleanSupplier isBufferFull;
     private final List<Entry> entries = new ArrayList<>();
     private final Map<Role, RoleQueue> queuesByRole = new EnumMap<>(Role.class);
+    private final List<Entry> arrivals = new ArrayList<>();
     private final RoleQueue[] queues;
     private int restoreFactor = 1;
 
@@ -94,6 +100,7 @@ final class TaskScheduler {
 
     void removeEntry(Entry entry) {
         entries.remove(entry);
+        arrivals.remove(entry);
         for (RoleQueue queue : queues) {
             queue.waiting.remove(entry);
         }
@@ -113,12 +120,14 @@ final class TaskScheduler {
         for (Entry entry : entries) {
             if (areAllDue || entry.isDue()) {
                 stepEntry(entry);
+                stepArrivals();
             }
         }
         boolean hasWaitingInput = false;
         for (RoleQueue queue : queues) {
             while (queue.isRunnable() && queue.deficitMicros > 0) {
                 stepEntry(queue.waiting.getFirst());
+                stepArrivals();
             }
         }
         for (RoleQueue queue : queues) {
@@ -128,6 +137,23 @@ final class TaskScheduler {
             }
         }
         return hasWaitingInput;
+    }
+
+    /** An acquisition is a series of short steps, each of which would otherwise wait for the end of a round. */
+    private void stepArrivals() {
+        RoleQueue queue = queues[0];
+        while (true) {
+            // A step can remove its entry.
+            for (int index = arrivals.size() - 1; index >= 0; index--) {
+                if (arrivals.get(index).isWoken) {
+                    stepEntry(arrivals.get(index));
+                }
+            }
+            if (!queue.isRunnable() || queue.deficitMicros <= 0) {
+                return;
+            }
+            stepEntry(queue.waiting.getFirst());
+        }
     }
 
     private void stepEntry(Entry entry) {
@@ -201,7 +227,7 @@ final class TaskScheduler {
         private long computeTurnMicros(long lag) {
             double factor = switch (role) {
                 case RUNNING -> Math.max(0.25, Math.min(4, lag / Math.max(1, meanLag)));
-                case BACKLOG -> 1;
+                case ARRIVING, BACKLOG -> 1;
                 default -> restoreFactor;
             };
             return (long) (factor * role.turnMicros);
@@ -247,6 +273,8 @@ final class TaskScheduler {
         private @Nullable RoleQueue lastQueue;
         private volatile boolean isWoken;
         private long nextStepMs = Long.MIN_VALUE;
+        private boolean isArriving;
+        private long arrivalRecordCount;
         private long replayedBytes;
         private long debtMicros;
         private long previousLag;
@@ -264,7 +292,26 @@ final class TaskScheduler {
         final boolean requestProcessing(long inputLag) {
             fetchedLag = inputLag > previousLag ? inputLag : fetchedLag;
             previousLag = inputLag;
-            return requestSlice(inputLag < Cursor.MIN_BACKLOG_OFFSETS ? Role.RUNNING : Role.BACKLOG, fetchedLag);
+            if (inputLag >= Cursor.MIN_BACKLOG_OFFSETS) {
+                return requestSlice(Role.BACKLOG, fetchedLag);
+            }
+            return requestSlice(hasArrivalPriority() ? Role.ARRIVING : Role.RUNNING, fetchedLag);
+        }
+
+        /** Declares whether the task is between its claim and the end of the input that waited for it. */
+        final void setArriving(boolean value) {
+            if (value != isArriving) {
+                isArriving = value;
+                arrivalRecordCount = 0;
+                scheduler.arrivals.remove(this);
+                if (value) {
+                    scheduler.arrivals.add(this);
+                }
+            }
+        }
+
+        private boolean hasArrivalPriority() {
+            return isArriving && arrivalRecordCount < MAX_ARRIVAL_RECORDS;
         }
 
         final boolean requestRestore(boolean isOwner) {
@@ -277,6 +324,7 @@ final class TaskScheduler {
 
         /** Charges the slice that was granted last. */
         final void chargeRecords(long recordCount) {
+            arrivalRecordCount += Math.max(1, recordCount);
             chargeSlice(Math.max(MIN_SLICE_MICROS, recordCount * RECORD_MICROS));
         }
 

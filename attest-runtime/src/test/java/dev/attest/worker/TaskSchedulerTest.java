@@ -117,6 +117,39 @@ class TaskSchedulerTest implements Scheduling {
     }
 
     @Test
+    void arrivingTaskPrecedesTheOthersForItsFirstRecords() {
+        List<FakeTask> tasks = addRunningTasks(1, 1, 1, 1);
+        FakeTask arriving = tasks.get(3);
+        arriving.setArriving(true);
+        runRounds(1);
+        assertThat(arriving.workedMs).isGreaterThanOrEqualTo(9);
+        tasks.forEach(task -> task.workedMs = 0);
+        runRounds(100);
+        assertThat(arriving.workedMs).isBetween(390L, 410L);
+    }
+
+    @Test
+    void wakeupOfAnArrivingTaskDoesNotWaitForTheEndOfTheRound() {
+        FakeTask arriving = new FakeTask(Work.INPUT, 0, 0);
+        arriving.remainingSliceCount = 0;
+        arriving.setArriving(true);
+        addRunningTasks(1, 1).forEach(task -> task.onStep = arriving::wake);
+        runRounds(1);
+        assertThat(arriving.stepCount).isGreaterThanOrEqualTo(8);
+    }
+
+    @Test
+    void arrivingTaskThatWakesItselfDoesNotBlockTheRound() {
+        FakeTask arriving = new FakeTask(Work.INPUT, 0, 0);
+        arriving.remainingSliceCount = 0;
+        arriving.setArriving(true);
+        arriving.onStep = arriving::wake;
+        FakeTask running = new FakeTask(Work.INPUT, 1, 1);
+        runRounds(1);
+        assertThat(running.workedMs).isEqualTo(16);
+    }
+
+    @Test
     void fullBufferKeepsTheOrderAndSchedulesNoStep() {
         List<FakeTask> tasks = addRunningTasks(BACKLOG, BACKLOG);
         runRounds(16);
@@ -181,6 +214,7 @@ class TaskSchedulerTest implements Scheduling {
         long remainingSliceCount = Long.MAX_VALUE;
         long workedMs;
         int stepCount;
+        Runnable onStep = () -> {};
 
         FakeTask(Work work, long lag, long sliceMs) {
             super(scheduler);
@@ -193,6 +227,7 @@ class TaskSchedulerTest implements Scheduling {
         @Override
         void stepTask() {
             stepCount++;
+            onStep.run();
             while ((work == Work.INPUT ? requestProcessing(lag) : requestRestore(work == Work.OWNER_CHANGELOG))
                     && remainingSliceCount > 0) {
                 remainingSliceCount--;
