@@ -40,14 +40,16 @@ public final class WarmUp {
     /** How long a copy may stay behind its changelog for its runs. */
     private static final long COPY_TIMEOUT_MS = 1_000;
 
+    private static final long IDLE_COPY_TIMEOUT_MS = 250;
+
     /** How long copies that read their changelog defer the runs. A long rebuild must not delay other handovers. */
     private static final long MAX_DEFERRAL_MS = 5_000;
 
     /** A mean rate above this shows that the code was compiled before. */
     private static final int COMPILED_RECORDS_PER_MS = 500;
 
-    /** The copy that has the dry runs until {@code deadlineMs}. */
-    private record Selection(int partition, TaskStore store, RecordedInput input, long deadlineMs) {}
+    /** The copy that has had the dry runs since {@code startMs}. */
+    private record Selection(int partition, TaskStore store, RecordedInput input, long startMs) {}
 
     private final WorkerContext context;
     private final Function<ExecutionContext, Execution> program;
@@ -97,7 +99,7 @@ public final class WarmUp {
         if (selection == null) {
             RecordedInput input =
                     new RecordedInput(context.program().allowsDryRuns() ? host.getInputReader() : new GeneratedInput());
-            selection = new Selection(partition, store, input, host.getNowMs() + COPY_TIMEOUT_MS);
+            selection = new Selection(partition, store, input, host.getNowMs());
             deadlineMs = Math.min(deadlineMs, host.getNowMs() + TIMEOUT_MS);
             host.scheduleStep(0);
         }
@@ -138,8 +140,9 @@ public final class WarmUp {
             return false;
         }
         try {
-            if (host.hasReached(selection.deadlineMs())) {
-                idleCopyCount = run != null && run.isIdle() ? idleCopyCount + 1 : 0;
+            boolean isIdle = run != null && run.isIdle();
+            if (host.hasReached(selection.startMs() + (isIdle ? IDLE_COPY_TIMEOUT_MS : COPY_TIMEOUT_MS))) {
+                idleCopyCount = isIdle ? idleCopyCount + 1 : 0;
                 clearSelection();
             } else {
                 advanceRun(selection, host);
