@@ -83,6 +83,9 @@ public final class CommitCycle implements AutoCloseable {
     private long stepStartMs;
     private long processingMs;
 
+    /** The start of the current series of steps that have processed input. */
+    private long busySinceMs = Long.MAX_VALUE;
+
     public CommitCycle(
             SessionManager sessions,
             LogReader inputReader,
@@ -219,6 +222,7 @@ public final class CommitCycle implements AutoCloseable {
     }
 
     public void finishStep() {
+        busySinceMs = hasProcessedInStep ? Math.min(busySinceMs, stepStartMs) : Long.MAX_VALUE;
         if (hasProcessedInStep) {
             processingMs += scheduling.getNowMs() - stepStartMs;
         } else if (state == State.PROCESSING) {
@@ -311,8 +315,14 @@ public final class CommitCycle implements AutoCloseable {
         long nowMs = scheduling.getNowMs();
         long writerWaitMs = Math.max(0, nowMs - Math.max(commitAtMs, processingEndMs));
         long cycleProcessingMs = processingMs;
+        // A backlog has been busy since before the last seal, and keeps the interval.
+        boolean hasDelayedInput = busySinceMs >= lastSealMs && busySinceMs < nowMs - intervalMs / 2;
         finishCycle(nowMs);
-        startCycle(nowMs, cycleProcessingMs, session.getProducers().computeQueueDelayMs());
+        startCycle(
+                nowMs,
+                cycleProcessingMs,
+                hasDelayedInput,
+                session.getProducers().computeQueueDelayMs());
         if (!arrivals.getTasks().isEmpty()) {
             tasks.forEach(arrivals.getTasks()::remove);
         }
@@ -332,12 +342,15 @@ public final class CommitCycle implements AutoCloseable {
         lastSealMs = nowMs;
     }
 
-    private void startCycle(long nowMs, long cycleProcessingMs, long queueDelayMs) {
+    /** {@code hasDelayedInput}: the seal has left out input that already waited for the core, as after a pause. */
+    private void startCycle(long nowMs, long cycleProcessingMs, boolean hasDelayedInput, long queueDelayMs) {
         boolean isLate =
                 isDeferred && nowMs - commitAtMs - cycleProcessingMs > Math.min(LATE_COMMIT_MS, intervalMs / 2);
         // The commit of a full buffer must not postpone a fetch that is still scheduled.
         isDeferred = nowMs >= fetchAtMs && fetchPolicy.permitsDeferral();
-        commitAtMs = isDeferred ? Clock.computeNextTickMs(nowMs, intervalMs) : nowMs + intervalMs;
+        commitAtMs = isDeferred
+                ? Clock.computeNextTickMs(nowMs, intervalMs)
+                : nowMs + (hasDelayedInput ? intervalMs / 3 : intervalMs);
         commitAtMs = Math.max(commitAtMs, nowMs + Math.min(MAX_PACED_PERIOD_MS, PERIOD_PER_QUEUE_DELAY * queueDelayMs));
         writerDeadlineMs = commitAtMs + MAX_WRITER_WAIT_MS;
         if (!isDeferred) {

@@ -125,6 +125,17 @@ class CommitCycleTest {
     }
 
     @Test
+    void inputThatMissedItsCommitGetsAnEarlyOneButABacklogDoesNot() {
+        runUntilDeferred();
+        thread.runSteps(thread.fetchAtMs - thread.nowMs);
+        thread.busyUntilMs = Long.MAX_VALUE;
+        thread.processingMs = 1;
+        thread.runUntilSeal();
+        assertThat(thread.runUntilSeal().periodMs()).isLessThan(INTERVAL_MS / 2);
+        assertThat(thread.runSteps(1_000)).isNotEmpty().allMatch(seal -> seal.periodMs() >= INTERVAL_MS);
+    }
+
+    @Test
     void busyThreadReturnsToPeriodicFetchesUntilItsLoadFalls() {
         runUntilDeferred();
         thread.processingMs = 30;

@@ -37,6 +37,7 @@ final class FakeThread extends FakeHost implements Participant, CommitListener {
     long processingMs;
     boolean isPreparationBlocked;
     boolean isAcquiring;
+    long busyUntilMs;
     private final List<Seal> seals = new ArrayList<>();
     private long responseMs;
     private long sealMs;
@@ -78,7 +79,8 @@ final class FakeThread extends FakeHost implements Participant, CommitListener {
         wake();
         for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
             writers.forEach(FakeWriter::completeRequests);
-            boolean hasInput = !isAcquiring && cycle.getReadySession() != null && receiveInput();
+            boolean hasInput =
+                    !isAcquiring && cycle.getReadySession() != null && (receiveInput() || nowMs < busyUntilMs);
             if (hasInput || nowMs >= nextStepMs) {
                 nextStepMs = Long.MAX_VALUE;
                 cycle.startStep();
