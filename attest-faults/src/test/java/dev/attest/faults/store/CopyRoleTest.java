@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.store.CopyRole;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
+import dev.attest.store.WindowedSetReader;
+import dev.attest.store.WriteBuffer;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,6 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /** After a restart, owners load their filters first, and copies that are not placed load none. */
 class CopyRoleTest {
+    private static final int LOOKUP_COUNT = 100;
+
     private StoreProcess process;
     private TaskStore neighbor;
 
@@ -53,6 +57,51 @@ class CopyRoleTest {
         assertThat(becomesWarm()).isFalse();
         process.store.setRole(CopyRole.RECOVERING);
         assertThat(becomesWarm()).isTrue();
+    }
+
+    @Test
+    void coveredFiltersOfABacklogWaitForTheFirstCommitOfEveryRecoveringTask() {
+        SimulatedDisk disk = new SimulatedDisk(3);
+        writeLargeSet(disk);
+        try (StoreProcess restarted = new StoreProcess(disk, 4)) {
+            TaskStore replaying = openNeighbor(restarted);
+            replaying.setRole(CopyRole.RECOVERING);
+            restarted.store.setRole(CopyRole.RECOVERING);
+            restarted.store.setInputLag(1_000_000);
+            StoreLifecycleTest.commit(restarted.store, restarted.store.openWriteBuffer(ModelState.DEFINITIONS));
+            restarted.drainBackgroundWork();
+            assertThat(countReadsOfNewIds(restarted)).isGreaterThan(LOOKUP_COUNT / 2);
+
+            StoreLifecycleTest.commit(replaying, replaying.openWriteBuffer(ModelState.DEFINITIONS));
+            restarted.drainBackgroundWork();
+
+            assertThat(countReadsOfNewIds(restarted)).isLessThan(LOOKUP_COUNT / 2);
+        }
+    }
+
+    /** Leaves enough filters for a combined filter. */
+    private static void writeLargeSet(SimulatedDisk disk) {
+        try (StoreProcess writer = new StoreProcess(disk, 3)) {
+            WriteBuffer buffer = writer.store.openWriteBuffer(ModelState.DEFINITIONS);
+            for (int second = 0; second < ModelState.WINDOW_SECONDS; second++) {
+                for (int index = 0; index < 600; index++) {
+                    buffer.getWindowedSet(ModelState.SET_NAME)
+                            .add(new byte[1], ModelState.encode(second + "-" + index), second);
+                }
+                StoreLifecycleTest.commit(writer.store, buffer);
+                writer.drainBackgroundWork();
+            }
+        }
+    }
+
+    private static long countReadsOfNewIds(StoreProcess host) {
+        WindowedSetReader set = host.store.readCommitted().getWindowedSet(ModelState.SET_NAME);
+        long startCount = host.fileSystem.getOperationCount();
+        for (int index = 0; index < LOOKUP_COUNT; index++) {
+            assertThat(set.contains(new byte[1], ModelState.encode("new-" + index), ModelState.WINDOW_SECONDS))
+                    .isFalse();
+        }
+        return host.fileSystem.getOperationCount() - startCount;
     }
 
     @Test

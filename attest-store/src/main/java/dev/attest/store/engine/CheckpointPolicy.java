@@ -81,7 +81,8 @@ final class CheckpointPolicy implements AutoCloseable {
         return changelogBytes > 0;
     }
 
-    boolean isDue(long nowMs, boolean isComplete) {
+    /** While {@code isAnyTaskRecovering}, the interval does not shrink with the task count, because input waits for the core. */
+    boolean isDue(long nowMs, boolean isComplete, boolean isAnyTaskRecovering) {
         if (changelogBytes == 0) {
             return false;
         }
@@ -90,8 +91,9 @@ final class CheckpointPolicy implements AutoCloseable {
         }
         long replayLimitBytes =
                 options.memtableBytes() * REPLAY_LIMIT / Math.min(pool.getAccountCount(), 16 * REPLAY_LIMIT);
+        long dueMs = isComplete ? computeScaledIntervalMs() : intervalMs;
         return isRequested
-                || Math.abs(nowMs - firstChangeTimeMs) >= (isComplete ? computeScaledIntervalMs() : intervalMs)
+                || Math.abs(nowMs - firstChangeTimeMs) >= (isAnyTaskRecovering ? Math.max(dueMs, intervalMs) : dueMs)
                 || activeBytes >= options.memtableBytes()
                 || (isComplete && changelogBytes >= replayLimitBytes)
                 || mustReleaseMemory();

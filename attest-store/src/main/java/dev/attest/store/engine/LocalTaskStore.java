@@ -164,6 +164,9 @@ final class LocalTaskStore implements TaskStore {
             wipe();
         }
         runOrFail(() -> state.apply(record, committed.offset(), /* isKeyValueOnly= */ false, buffer));
+        if (buffer != null) {
+            maintenance.recordOwnCommit();
+        }
         maintenance.policy.recordCommit(isRepeated ? 1 : record.getByteCount(), state.getMemtableBytes());
     }
 

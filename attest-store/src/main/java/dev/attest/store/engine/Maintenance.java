@@ -64,6 +64,7 @@ final class Maintenance {
     private long inputLag;
     private long minInputLag = Long.MAX_VALUE;
     private boolean isRebuildingOwner;
+    private boolean awaitsOwnCommit;
 
     Maintenance(
             SharedResources shared,
@@ -102,6 +103,7 @@ final class Maintenance {
     void setRole(CopyRole newRole) {
         shared.recoveringCount()
                 .addAndGet((newRole == CopyRole.RECOVERING ? 1 : 0) - (role == CopyRole.RECOVERING ? 1 : 0));
+        setAwaitsOwnCommit(newRole == CopyRole.RECOVERING && (awaitsOwnCommit || !role.isOwner()));
         role = newRole;
         minInputLag = Long.MAX_VALUE;
         isIdle = false;
@@ -110,6 +112,17 @@ final class Maintenance {
         isOwnershipExpected &= role == CopyRole.UNPLACED;
         state.setMemoryPriority(
                 role.isOwner() || isOwnershipExpected ? MemoryAccount.Priority.ACTIVE : MemoryAccount.Priority.STANDBY);
+    }
+
+    void recordOwnCommit() {
+        setAwaitsOwnCommit(false);
+    }
+
+    private void setAwaitsOwnCommit(boolean isAwaiting) {
+        if (awaitsOwnCommit != isAwaiting) {
+            awaitsOwnCommit = isAwaiting;
+            shared.uncommittedOwnerCount().addAndGet(isAwaiting ? 1 : -1);
+        }
     }
 
     private void updateRebuildingOwnerCount() {
@@ -134,11 +147,15 @@ final class Maintenance {
     void advance(long nowMs) {
         if (!isIdle
                 || Math.abs(nowMs - checkedMs) >= IDLE_CHECK_INTERVAL_MS
-                || policy.isDue(nowMs, state.isComplete())) {
+                || isCheckpointDue(nowMs)) {
             checkedMs = nowMs;
             advanceJobs(nowMs);
         }
         state.trimCaches();
+    }
+
+    private boolean isCheckpointDue(long nowMs) {
+        return policy.isDue(nowMs, state.isComplete(), shared.recoveringCount().get() > 0);
     }
 
     private void advanceJobs(long nowMs) {
@@ -146,7 +163,7 @@ final class Maintenance {
         shared.jobs().advanceTime(nowMs);
         updateRebuildingOwnerCount();
         installJobs();
-        if (policy.isDue(nowMs, state.isComplete()) && flush == null) {
+        if (isCheckpointDue(nowMs) && flush == null) {
             startFlush();
         }
         boolean isDeferred = shared.recoveringCount().get() > 0;
@@ -239,6 +256,11 @@ final class Maintenance {
         }
         long costBytes =
                 loadJob.tableJobs().stream().mapToLong(TableJob::getCostBytes).sum();
+        if (costBytes > 0 && shared.uncommittedOwnerCount().get() > 0) {
+            // The lag grows because other tasks replay, and a load would delay their first commits.
+            minInputLag = Long.MAX_VALUE;
+            return Priority.DEFERRED_LOAD;
+        }
         // While lookups outpace the input, a load would only delay the oldest records.
         double savedBytes = Math.max(
                 (double) inputLag * LOADED_BYTES_PER_LOOKUP,

@@ -5,7 +5,11 @@ import dev.attest.store.io.FileSystem;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** What the tasks of one state directory share. */
+/**
+ * What the tasks of one state directory share.
+ *
+ * @param uncommittedOwnerCount the recovering tasks that have yet to apply a commit of their own
+ */
 record SharedResources(
         FileSystem fileSystem,
         StoreOptions options,
@@ -13,6 +17,7 @@ record SharedResources(
         JobQueue jobs,
         MergeSpace mergeSpace,
         AtomicInteger recoveringCount,
+        AtomicInteger uncommittedOwnerCount,
         AtomicInteger rebuildingOwnerCount) {
     static SharedResources create(FileSystem fileSystem, StoreOptions options, Executor executor) {
         return new SharedResources(
@@ -21,6 +26,7 @@ record SharedResources(
                 SharedMemory.divideBudget(options),
                 new JobQueue(executor, options),
                 new MergeSpace(),
+                new AtomicInteger(),
                 new AtomicInteger(),
                 new AtomicInteger());
     }

@@ -29,13 +29,25 @@ class CheckpointPolicyTest {
         for (int count = 0; count < 64; count++) {
             busy.recordCommit(100, 100);
         }
-        assertThat(policies).noneMatch(policy -> policy.isDue(0, true));
+        assertThat(policies).noneMatch(policy -> policy.isDue(0, true, false));
 
-        assertThat(busy.isDue(OPTIONS.checkpointIntervalMs(), true)).isTrue();
-        assertThat(quiet.isDue(5 * OPTIONS.checkpointIntervalMs(), true)).isFalse();
-        assertThat(quiet.isDue(8 * OPTIONS.checkpointIntervalMs(), true)).isTrue();
+        assertThat(busy.isDue(OPTIONS.checkpointIntervalMs(), true, false)).isTrue();
+        assertThat(quiet.isDue(5 * OPTIONS.checkpointIntervalMs(), true, false)).isFalse();
+        assertThat(quiet.isDue(8 * OPTIONS.checkpointIntervalMs(), true, false)).isTrue();
         policies.subList(256, TASK_COUNT).forEach(CheckpointPolicy::close);
-        assertThat(quiet.isDue(OPTIONS.checkpointIntervalMs(), true)).isTrue();
+        assertThat(quiet.isDue(OPTIONS.checkpointIntervalMs(), true, false)).isTrue();
+    }
+
+    @Test
+    void recoveryDefersACheckpointOfFewTasksUpToTheWholeInterval() {
+        policies.subList(10, TASK_COUNT).forEach(CheckpointPolicy::close);
+        CheckpointPolicy policy = policies.get(0);
+        policy.recordCommit(100, 100);
+        assertThat(policy.isDue(0, true, true)).isFalse();
+
+        assertThat(policy.isDue(OPTIONS.checkpointIntervalMs() / 2, true, false)).isTrue();
+        assertThat(policy.isDue(OPTIONS.checkpointIntervalMs() / 2, true, true)).isFalse();
+        assertThat(policy.isDue(OPTIONS.checkpointIntervalMs(), true, true)).isTrue();
     }
 
     @Test
@@ -49,9 +61,9 @@ class CheckpointPolicyTest {
 
     private static long countDueAfterHalfTheInterval(List<CheckpointPolicy> policies) {
         policies.forEach(policy -> policy.recordCommit(100, 100));
-        assertThat(policies).noneMatch(policy -> policy.isDue(0, true));
+        assertThat(policies).noneMatch(policy -> policy.isDue(0, true, false));
         return policies.stream()
-                .filter(policy -> policy.isDue(OPTIONS.checkpointIntervalMs() / 2, true))
+                .filter(policy -> policy.isDue(OPTIONS.checkpointIntervalMs() / 2, true, false))
                 .count();
     }
 
@@ -60,7 +72,7 @@ class CheckpointPolicyTest {
         policies.forEach(policy -> policy.recordCommit(100, SHARE_BYTES * 3 / 4));
         policies.get(0).recordCommit(100, 2 * SHARE_BYTES);
 
-        assertThat(policies).filteredOn(policy -> policy.isDue(0, true)).containsExactly(policies.get(0));
+        assertThat(policies).filteredOn(policy -> policy.isDue(0, true, false)).containsExactly(policies.get(0));
     }
 
     @Test
@@ -96,6 +108,6 @@ class CheckpointPolicyTest {
     void everyBackpressuredTaskHasACheckpointDue() {
         policies.forEach(policy -> policy.recordCommit(100, SHARE_BYTES + 1));
 
-        assertThat(policies).allMatch(policy -> policy.isBackpressured(CopyRole.OWNER) && policy.isDue(0, true));
+        assertThat(policies).allMatch(policy -> policy.isBackpressured(CopyRole.OWNER) && policy.isDue(0, true, false));
     }
 }
