@@ -158,9 +158,9 @@ public final class PaymentsCommand implements Callable<Integer> {
     public Integer call() {
         CompletableFuture<RunningWorker> startup = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handleShutdown(startup)));
-        try (ProfilingDeferral unused = ProfilingDeferral.start()) {
+        try (ProfilingDeferral deferral = ProfilingDeferral.start()) {
             startup.complete(startWorker());
-            waitForRecovery(startup.join());
+            waitForRecovery(startup.join(), deferral);
         } catch (RuntimeException | Error e) {
             startup.completeExceptionally(e);
             throw e;
@@ -169,11 +169,10 @@ public final class PaymentsCommand implements Callable<Integer> {
         return ExitCodes.SUCCESS;
     }
 
-    private static void waitForRecovery(RunningWorker worker) {
+    private static void waitForRecovery(RunningWorker worker, ProfilingDeferral deferral) {
         while (!worker.getTermination().isDone()) {
             WorkerStatus status = worker.getStatus();
-            if (!ProfilingDeferral.isBeneficial(
-                    status.isResuming(), status.report().copies())) {
+            if (!deferral.pollBenefit(status.isResuming(), status.report().copies(), Clock.SYSTEM.getMonotonicMs())) {
                 return;
             }
             LockSupport.parkNanos(RECOVERY_POLL_INTERVAL_NANOS);

@@ -37,9 +37,14 @@ final class ProfilingDeferral implements AutoCloseable {
     /** Without the optimizing compiler, this many records take about as long as its work. */
     static final long MAX_RECORD_COUNT = 500_000;
 
-    private final Map<Pointer, Long> originalValues = new HashMap<>();
+    /** After the resumption, the worker replays its standbys, loads their filters, and starts merges and peer connections. */
+    static final long SETTLING_MS = 45_000;
 
-    private ProfilingDeferral() {}
+    private final Map<Pointer, Long> originalValues = new HashMap<>();
+    private long endMs = Long.MIN_VALUE;
+
+    /** Changes no flag. */
+    ProfilingDeferral() {}
 
     /** Changes nothing unless the JVM is a 64-bit HotSpot that has all flags, with the expected type. */
     static ProfilingDeferral start() {
@@ -65,19 +70,18 @@ final class ProfilingDeferral implements AutoCloseable {
     }
 
     /**
-     * Returns whether the worker still catches up with its own tasks, or with its standbys beside running tasks. A worker
-     * that runs no task needs optimized code for its first handover, and so does a long backlog.
+     * Returns whether the deferral should continue. A worker that runs no task needs optimized code for its first handover,
+     * and so does a long backlog.
      */
-    static boolean isBeneficial(boolean isResuming, List<CopyReport> copies) {
+    boolean pollBenefit(boolean isResuming, List<CopyReport> copies, long nowMs) {
         long recordCount = 0;
         boolean hasRunningTask = false;
-        boolean hasReplayingCopy = false;
         for (CopyReport copy : copies) {
             recordCount += copy.processedCount();
             hasRunningTask |= copy.phase() == PhaseName.RUNNING;
-            hasReplayingCopy |= copy.phase() == PhaseName.RESTORING && !copy.isRebuilding();
         }
-        return recordCount < MAX_RECORD_COUNT && (isResuming || (hasRunningTask && hasReplayingCopy));
+        endMs = isResuming ? nowMs + SETTLING_MS : endMs;
+        return recordCount < MAX_RECORD_COUNT && (isResuming || (hasRunningTask && nowMs < endMs));
     }
 
     /** Restores the flags. The JVM then recompiles the hot methods with profiling code, as they are called. */

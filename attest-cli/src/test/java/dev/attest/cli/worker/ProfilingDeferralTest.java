@@ -56,23 +56,26 @@ class ProfilingDeferralTest {
     }
 
     @Test
-    void deferralLastsWhileOwnedTasksOrTheStandbysBesideThemCatchUp() {
-        CopyReport running = createReport(PhaseName.RUNNING, 1);
-        CopyReport replaying = createReport(PhaseName.RESTORING, 0);
+    void deferralOutlastsTheResumptionOnlyIfATaskRuns() {
+        List<CopyReport> running = List.of(createReport(PhaseName.RUNNING, 1));
+        List<CopyReport> replaying = List.of(createReport(PhaseName.RESTORING, 0));
+        ProfilingDeferral deferral = new ProfilingDeferral();
 
-        assertThat(ProfilingDeferral.isBeneficial(true, List.of())).isTrue();
-        assertThat(ProfilingDeferral.isBeneficial(false, List.of(running, replaying)))
+        assertThat(deferral.pollBenefit(true, List.of(), 0)).isTrue();
+        assertThat(deferral.pollBenefit(false, replaying, 1)).isFalse();
+        assertThat(deferral.pollBenefit(false, running, ProfilingDeferral.SETTLING_MS - 1))
                 .isTrue();
-        assertThat(ProfilingDeferral.isBeneficial(false, List.of(running))).isFalse();
-        assertThat(ProfilingDeferral.isBeneficial(false, List.of(replaying))).isFalse();
+        assertThat(deferral.pollBenefit(false, running, ProfilingDeferral.SETTLING_MS))
+                .isFalse();
     }
 
     @Test
     void longBacklogEndsTheDeferral() {
         CopyReport half = createReport(PhaseName.RUNNING, ProfilingDeferral.MAX_RECORD_COUNT / 2);
+        ProfilingDeferral deferral = new ProfilingDeferral();
 
-        assertThat(ProfilingDeferral.isBeneficial(true, List.of(half))).isTrue();
-        assertThat(ProfilingDeferral.isBeneficial(true, List.of(half, half))).isFalse();
+        assertThat(deferral.pollBenefit(true, List.of(half), 0)).isTrue();
+        assertThat(deferral.pollBenefit(true, List.of(half, half), 0)).isFalse();
     }
 
     private static CopyReport createReport(PhaseName phase, long processedCount) {

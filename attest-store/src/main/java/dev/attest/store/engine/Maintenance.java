@@ -145,9 +145,7 @@ final class Maintenance {
     }
 
     void advance(long nowMs) {
-        if (!isIdle
-                || Math.abs(nowMs - checkedMs) >= IDLE_CHECK_INTERVAL_MS
-                || isCheckpointDue(nowMs)) {
+        if (!isIdle || Math.abs(nowMs - checkedMs) >= IDLE_CHECK_INTERVAL_MS || isCheckpointDue(nowMs)) {
             checkedMs = nowMs;
             advanceJobs(nowMs);
         }

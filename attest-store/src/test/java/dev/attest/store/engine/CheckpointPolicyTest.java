@@ -45,7 +45,8 @@ class CheckpointPolicyTest {
         policy.recordCommit(100, 100);
         assertThat(policy.isDue(0, true, true)).isFalse();
 
-        assertThat(policy.isDue(OPTIONS.checkpointIntervalMs() / 2, true, false)).isTrue();
+        assertThat(policy.isDue(OPTIONS.checkpointIntervalMs() / 2, true, false))
+                .isTrue();
         assertThat(policy.isDue(OPTIONS.checkpointIntervalMs() / 2, true, true)).isFalse();
         assertThat(policy.isDue(OPTIONS.checkpointIntervalMs(), true, true)).isTrue();
     }
