@@ -10,7 +10,7 @@ final class JobPacer {
     /** Covers a failover, or the return of all tasks to a new JVM. */
     static final long MAX_CREDIT_MS = 5_000;
 
-    private static final double MAX_PAUSED_FRACTION = 0.5;
+    private static final double MAX_PAUSED_FRACTION = 2.0 / 3;
 
     private final JobPause pause;
     private double creditMs = MAX_CREDIT_MS;

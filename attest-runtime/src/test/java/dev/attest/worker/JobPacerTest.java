@@ -15,16 +15,16 @@ class JobPacerTest {
     }
 
     @Test
-    void threadWithoutIdleTimeLeavesHalfOfItToJobs() {
+    void threadWithoutIdleTimeLeavesAThirdOfItToJobs() {
         countPausedMs(20_000, /* requestedMs= */ 60);
-        assertThat(countPausedMs(10_000, /* requestedMs= */ 60)).isBetween(4_900L, 5_100L);
+        assertThat(countPausedMs(10_000, /* requestedMs= */ 60)).isBetween(6_600L, 6_700L);
     }
 
     @Test
     void idleTimeRestoresALimitedCredit() {
         countPausedMs(10_000, /* requestedMs= */ 60);
         assertThat(countPausedMs(600_000, /* requestedMs= */ 0)).isZero();
-        assertThat(countPausedMs(30_000, /* requestedMs= */ 60)).isBetween(19_900L, 20_100L);
+        assertThat(countPausedMs(30_000, /* requestedMs= */ 60)).isBetween(24_900L, 25_100L);
     }
 
     private long countPausedMs(long durationMs, long requestedMs) {
