@@ -26,7 +26,7 @@ public final class BrokerLatencies {
     private static final class Broker {
         private volatile long expectedWaitMs;
         private long latencyExpiryMs = NEVER;
-        private long responseMs = NEVER;
+        private volatile long responseMs = NEVER;
         private long waitMs;
         private long waitExpiryMs = NEVER;
         private long overdueExpiryMs = NEVER;
@@ -42,14 +42,12 @@ public final class BrokerLatencies {
             }
         }
 
-        synchronized boolean recordWait(long currentWaitMs, boolean hasFailed, long nowMs) {
+        synchronized void recordWait(long currentWaitMs, boolean isOverdue, long nowMs) {
             if (currentWaitMs >= waitMs || nowMs >= waitExpiryMs) {
                 waitMs = currentWaitMs;
                 waitExpiryMs = nowMs + WAIT_RETENTION_MS;
             }
-            boolean isOverdue = hasFailed || currentWaitMs >= expectedWaitMs;
             overdueExpiryMs = isOverdue ? nowMs + WAIT_RETENTION_MS : overdueExpiryMs;
-            return isOverdue;
         }
 
         synchronized BrokerStatus getStatus(long nowMs) {
@@ -67,18 +65,32 @@ public final class BrokerLatencies {
 
     /** Notes a request or a handshake that has waited for at least {@link #MIN_WAIT_MS}, and returns whether it is overdue. */
     public boolean recordWait(int brokerId, long waitMs, long nowMs) {
-        return findBroker(brokerId).recordWait(waitMs, /* hasFailed= */ false, nowMs);
+        boolean isOverdue = waitMs >= getExpectedWaitMs(brokerId);
+        findBroker(brokerId).recordWait(waitMs, isOverdue, nowMs);
+        return isOverdue;
     }
 
     /** Notes a connection that was refused or has lost a request. */
     public void recordFailure(int brokerId, long nowMs) {
-        findBroker(brokerId).recordWait(MIN_WAIT_MS, /* hasFailed= */ true, nowMs);
+        findBroker(brokerId).recordWait(MIN_WAIT_MS, /* isOverdue= */ true, nowMs);
     }
 
-    /** Returns the longest wait that the broker's recent responses explain. No timeout should be shorter. */
+    /**
+     * Returns the longest wait that the broker's recent responses explain. No timeout should be shorter. A broker without a
+     * response gets that of the fastest one, so that a client measures a slow cluster only once.
+     */
     public long getExpectedWaitMs(int brokerId) {
         Broker broker = brokers.get(brokerId);
-        return broker == null ? 0 : broker.expectedWaitMs;
+        return broker != null && broker.responseMs != NEVER ? broker.expectedWaitMs : getMinExpectedWaitMs();
+    }
+
+    /** Returns {@link #getExpectedWaitMs} of the fastest broker, or 0 before any response. */
+    public long getMinExpectedWaitMs() {
+        return brokers.values().stream()
+                .filter(broker -> broker.responseMs != NEVER)
+                .mapToLong(broker -> broker.expectedWaitMs)
+                .min()
+                .orElse(0);
     }
 
     public boolean isOverdue(int brokerId, long nowMs) {

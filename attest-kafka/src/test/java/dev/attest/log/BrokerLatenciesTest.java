@@ -16,7 +16,16 @@ class BrokerLatenciesTest {
         assertThat(latencies.recordWait(1, 1_399, 2_000)).isFalse();
         assertThat(latencies.getStatuses(2_000).get(1)).isEqualTo(new BrokerStatus(1_399, false, true, 1_700));
         assertThat(latencies.recordWait(1, 1_400, 2_001)).isTrue();
-        assertThat(latencies.recordWait(2, 500, 2_001)).as("another broker").isTrue();
+    }
+
+    @Test
+    void brokerWithoutAResponseCountsAsTheFastest() {
+        latencies.recordResponse(-1, 4_000, 0);
+        assertThat(latencies.getExpectedWaitMs(1)).isEqualTo(8_000);
+
+        latencies.recordResponse(2, 0, 1);
+        assertThat(latencies.getExpectedWaitMs(1)).isZero();
+        assertThat(latencies.getExpectedWaitMs(-1)).isEqualTo(8_000);
     }
 
     @Test

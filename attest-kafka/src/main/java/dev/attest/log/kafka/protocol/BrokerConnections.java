@@ -243,9 +243,11 @@ public final class BrokerConnections implements AutoCloseable {
         return latencies.isOverdue(broker.id(), getNowMs());
     }
 
-    /** See {@link BrokerLatencies#getExpectedWaitMs}. */
+    /** See {@link BrokerLatencies#getExpectedWaitMs}. {@link Node#noNode} stands for the fastest broker. */
     long getExpectedWaitMs(Node broker) {
-        return Math.min(getMaxRequestTimeoutMs(), latencies.getExpectedWaitMs(broker.id()));
+        return Math.min(
+                getMaxRequestTimeoutMs(),
+                broker.isEmpty() ? latencies.getMinExpectedWaitMs() : latencies.getExpectedWaitMs(broker.id()));
     }
 
     /** Refreshes the metadata, at most once per retry backoff. */

@@ -186,7 +186,9 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     private long computeProbeIntervalMs(long nowMs) {
         return isProbeRequested
                 ? Math.min(MAX_PROBE_INTERVAL_MS, (long) (PROBE_BACKOFF_FRACTION * (nowMs - firstProbeRequestMs)))
-                : Math.max(PROBE_PERIOD_MS, PERIOD_PER_RETRY_INTERVAL * sharedList.getRetryIntervalMs());
+                : Math.max(
+                        PROBE_PERIOD_MS,
+                        Math.min(MAX_RETRY_INTERVAL_MS, PERIOD_PER_RETRY_INTERVAL * sharedList.getRetryIntervalMs()));
     }
 
     /** Treats another client's answer like that of an own probe. */

@@ -294,12 +294,12 @@ public final class RequestLoop implements ThreadSupervisor.Job {
         }
 
         /**
-         * Allows for a handshake and a request at the broker's measured latency, and returns whether time is left. The caller
+         * Allows for the metadata, a request and their handshakes at the broker's measured latency, and returns whether time is left. The caller
          * would otherwise repeat the call, or ask every other broker.
          */
         boolean extendDeadline(BrokerConnections connections, long nowMs) {
-            if (!connection.isEmpty()) {
-                deadlineMs = Math.max(deadlineMs, startMs + 2 * connections.getExpectedWaitMs(connection));
+            if (connection.isEmpty() || !connections.isOverdue(connection)) {
+                deadlineMs = Math.max(deadlineMs, startMs + 3 * connections.getExpectedWaitMs(connection));
             }
             return nowMs < deadlineMs;
         }
