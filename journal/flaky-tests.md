@@ -19,3 +19,7 @@ The developers of 0.4.0 listed seven such tests. None of the failures had kept i
 - That the recreated output's creation returns while the broker still has the old topic. In 40 deletions and creations in a row it never did.
 - That a pause of the owner just before the cut would reproduce the query's failure. That run passed, probably because the task had already returned.
 - That more starvation would show the causes. At the lowest priority on busy cores, the tests only timed out while connecting. The recreated output's test needed the opposite: a machine that is fast enough to stop a worker within a second.
+
+## Two seeds of the DSL's campaign
+
+Seeds 117 and 519 of 600 reported missing late records, also on earlier builds. The records were all in their topic, once each. The oracle took an output's partition for the task that wrote it, but a combiner finds late records before the stage, and writes them by key. When the key's task had no commit in the same transaction, the oracle never counted them. It now reads the input partition from a header of the record; nothing is excused. `PipelineSimulationTest` runs seed 117. The first guess, that the model and a task with two partitions disagree about lateness, did not fit seed 519.

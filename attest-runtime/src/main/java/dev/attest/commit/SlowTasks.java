@@ -112,7 +112,8 @@ final class SlowTasks {
             // One pause must not hide the slowness that follows it.
             replicationMs = Double.isNaN(replicationMs)
                     ? sampleMs
-                    : replicationMs + SMOOTHING_FACTOR * (Math.min(sampleMs, computeThresholdMs()) - replicationMs);
+                    : replicationMs
+                            + SMOOTHING_FACTOR * (Math.min((double) sampleMs, computeThresholdMs()) - replicationMs);
         }
         if (isConclusive || !scores.isEmpty()) {
             for (Participant task : tasks) {

@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.Serdes;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.serialization.Serdes;
 /** Writes a {@link Pipeline} in the DSL. */
 public final class PipelineApplication {
     private static final String TIME_HEADER = "time";
+    private static final String PARTITION_HEADER = "partition";
     private static final long EXTRACTOR_LEAD_MS = 600_000;
     private static final Topic<String, Long> LATE = createTopic(Pipeline.LATE);
 
@@ -56,13 +58,21 @@ public final class PipelineApplication {
     /** The Kafka timestamp of a record for an extractor has the right order, but would close every window. */
     public static ProducerRecord<String, Long> createRecord(Pipeline pipeline, Event input) {
         boolean isExtracted = pipeline.extractsTimestamps() && input.topic().equals(Pipeline.LEFT);
+        int partition = PipelineGenerator.selectPartition(input.key(), pipeline.getPartitionCount(input.topic()));
         return new ProducerRecord<>(
                 input.topic(),
-                PipelineGenerator.selectPartition(input.key(), pipeline.getPartitionCount(input.topic())),
+                partition,
                 isExtracted ? input.callTimeMs() + EXTRACTOR_LEAD_MS : input.timestampMs(),
                 input.key(),
                 input.value(),
-                List.of(new RecordHeader(TIME_HEADER, Serdes.Long().serializer().serialize("", input.timestampMs()))));
+                List.of(
+                        new RecordHeader(TIME_HEADER, Serdes.Long().serializer().serialize("", input.timestampMs())),
+                        new RecordHeader(PARTITION_HEADER, new byte[] {(byte) partition})));
+    }
+
+    /** Returns the input partition of a record of the late topic, which keeps its headers. */
+    public static int readInputPartition(ConsumerRecord<byte[], byte[]> lateRecord) {
+        return lateRecord.headers().lastHeader(PARTITION_HEADER).value()[0];
     }
 
     private StreamsBuilder addSteps() {

@@ -9,6 +9,13 @@ import org.junit.jupiter.api.Test;
 class PipelineSimulationTest {
     private static final long SEED_COUNT = 80;
 
+    /** In this seed, the task that writes a late record commits apart from the task of its key. */
+    @Test
+    void combinerWritesLateRecordsOfOtherTasksKeys() {
+        assertThat(new PipelineSimulation(117, null).run().getCounts())
+                .containsEntry("pipelines that match their model", 1L);
+    }
+
     @Test
     void everyOperationOfTheDslMatchesItsModelUnderFaults() {
         Campaign.Result result = Campaign.runCampaign("--dsl", "--seeds=" + SEED_COUNT);

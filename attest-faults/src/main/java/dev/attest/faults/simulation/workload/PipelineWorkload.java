@@ -23,12 +23,21 @@ public final class PipelineWorkload implements Workload {
     private final Pipeline pipeline;
     private final ApplicationProgram program;
     private final List<String> missingOutputs;
+
+    /** A combiner finds late records before the stage, so their writer is not the task of their key. */
+    private final boolean hasLateCombiner;
+
     private final Set<Integer> observedPartitions = new HashSet<>();
 
     public PipelineWorkload(Pipeline pipeline) {
         this.pipeline = pipeline;
         program = new ApplicationProgram(PipelineApplication.buildApplication(pipeline), APPLICATION_ID);
         missingOutputs = new ArrayList<>(PipelineModel.computeOutputs(pipeline));
+        // Only the first such step gets late records.
+        long stepIndex = pipeline.operations().stream()
+                .takeWhile(operation -> !operation.kind().canHaveLateRecords())
+                .count();
+        hasLateCombiner = program.getTopics().inputs().contains(APPLICATION_ID + "-step" + stepIndex + "-partials");
     }
 
     public List<String> listMissingOutputs() {
@@ -47,6 +56,9 @@ public final class PipelineWorkload implements Workload {
 
     @Override
     public int getSourcePartition(ConsumerRecord<byte[], byte[]> output) {
+        if (hasLateCombiner && output.topic().equals(Pipeline.LATE)) {
+            return PipelineApplication.readInputPartition(output) % pipeline.taskCount();
+        }
         return pipeline.listOutputs().contains(output.topic()) ? output.partition() : CallTime.readSendingTask(output);
     }
 

@@ -26,7 +26,7 @@ class SharedBrokerListTest {
     void retryIntervalGrowsOnlyWhileEveryAnswerIsSlow() {
         for (int index = 0; index < 4; index++) {
             assertThat(list.getRetryIntervalMs()).isEqualTo(100);
-            recordAnswer(1_000 * index, 1_000 * index + 700);
+            recordAnswer(1_000L * index, 1_000L * index + 700);
         }
         assertThat(list.getRetryIntervalMs()).isEqualTo(1_400);
 
