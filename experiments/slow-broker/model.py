@@ -3,6 +3,9 @@
 
 Each replication takes as long as the slowest replica. Each pair of a coordinator and a leader sends the markers of one transaction at
 a time. Policies are in their settled state: the model has no detection, no rotation and no CPU time.
+Policies: spread has even queues only; local prefers the tasks' own brokers; latency avoids the slow one; leave does so even if all tasks are
+there; separate commits its tasks on the spare ID. The product does these. Not built: reserved gives the spare a coordinator on the slow broker;
+third keeps a third of the coordinators for spares; per-set has a session for each replica set.
 Usage: model.py [LAYOUT ...], of groups, groups-default-log and default."""
 import collections, heapq, itertools, random, sys
 
@@ -62,6 +65,9 @@ class Model:
         for replicas in self.list_replicas(first)[:2]:
             if 'local' in self.policy: cost += sum(not set(replicas) <= set(task) for task in own) / len(own) / 2
             if 'latency' in self.policy and self.fault == 'slow' and VICTIM in replicas and ('leave' in self.policy or any(VICTIM not in task for task in own)): cost += 1e6
+        if 'third' in self.policy and self.fault == 'slow':
+            is_third = [replicas[0] % 3 == 0 for replicas in self.list_replicas(first)]
+            cost += 1e3 * (is_third[0] + is_third[1] + 2 * (self.is_separated(own) and not is_third[2]))
         return cost
 
     def draw_replication_ms(self, brokers, start_ms):
@@ -113,6 +119,7 @@ def compute_figures(layout, policy, seed):
 
 print('Means of three seeds | Healthy: p50, p99; transactions/s | Slow: without a replica | Slow: with one | Dead: others that stall')
 for layout in sys.argv[1:] or ['groups', 'groups-default-log', 'default']:
-    for policy in ('spread', 'local latency', 'local latency separate', 'local latency separate leave', 'local latency separate reserved', 'local latency per-set'):
+    for policy in ('spread', 'local latency', 'local latency separate', 'local latency separate leave', 'local latency separate reserved',
+                   'local latency separate third', 'local latency per-set'):
         means = [sum(values) / 3 for values in zip(*(compute_figures(layout, policy, seed) for seed in (1, 2, 3)))]
         print('{}, {} | {:.0f}, {:.0f}; {:.0f} | {:.0f}, {:.0f} | {:.0f}, {:.0f} | {:.1f}%'.format(layout, policy, *means), flush=True)
