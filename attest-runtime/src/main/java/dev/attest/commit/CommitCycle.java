@@ -149,7 +149,8 @@ public final class CommitCycle implements AutoCloseable {
     /** Commits the input that waited for the acquisition of {@code task}, without waiting for the other tasks. */
     public void markCaughtUp(int partition, Participant task) {
         arrivals.finishAcquisition(partition, scheduling.getNowMs());
-        if (committer.getStagedTasks().contains(task) && !committer.getSlowTasks().isSeparated(task)) {
+        if (committer.getStagedTasks().contains(task)
+                && !committer.getSlowTasks().isSeparated(task)) {
             arrivals.addTask(task, scheduling.getNowMs());
         }
     }

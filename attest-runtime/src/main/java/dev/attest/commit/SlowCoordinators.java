@@ -73,7 +73,7 @@ final class SlowCoordinators {
         expiryTimesMs.values().removeIf(expiryMs -> expiryMs <= nowMs);
         double produceMs = findLowestMeanMs(producer -> producer.produceMs);
         double coordinatorMs = findLowestMeanMs(producer -> producer.coordinatorMs);
-        updateBaseline(coordinatorMs);
+        updateBaseline();
         // A slow coordinator also delays the batches, because their leader asks it. A healthy one replicates no slower
         // than they do.
         double limitMs = MAX_LATENCY_RATIO * (produceMs + Math.min(produceMs, coordinatorMs)) + MIN_EXCESS_MS;
@@ -96,6 +96,10 @@ final class SlowCoordinators {
         }
         slowIds.removeIf(brokerId -> fastIds.contains(brokerId) || isUnavoidable.test(brokerId));
         suspectBrokers(slowIds, nowMs);
+        if (!slowIds.isEmpty()) {
+            // When both producers were slow, all their brokers became suspects.
+            expiryTimesMs.keySet().removeAll(fastIds);
+        }
     }
 
     void suspectBrokers(Collection<Integer> brokerIds, long nowMs) {
@@ -107,11 +111,19 @@ final class SlowCoordinators {
         return degradedIntervalCount >= MIN_SLOW_INTERVAL_COUNT;
     }
 
-    private void updateBaseline(double coordinatorMs) {
-        if (Double.isFinite(coordinatorMs)) {
-            degradedIntervalCount =
-                    coordinatorMs > MAX_BASELINE_RATIO * baselineMs + MIN_EXCESS_MS ? degradedIntervalCount + 1 : 0;
-            baselineMs = Math.min(coordinatorMs, BASELINE_GROWTH_PER_INTERVAL * Math.max(1, baselineMs));
+    private void updateBaseline() {
+        int commitCount = Arrays.stream(samples)
+                .mapToInt(producer -> producer.commitCount)
+                .sum();
+        if (commitCount > 0) {
+            double meanMs = Arrays.stream(samples)
+                            .mapToDouble(producer -> producer.coordinatorMs)
+                            .sum()
+                    / commitCount;
+            // The few commits of a slow interval can all be fast by chance.
+            int change = meanMs > MAX_BASELINE_RATIO * baselineMs + MIN_EXCESS_MS ? 1 : -1;
+            degradedIntervalCount = Math.max(0, Math.min(2 * MIN_SLOW_INTERVAL_COUNT, degradedIntervalCount + change));
+            baselineMs = Math.min(meanMs, BASELINE_GROWTH_PER_INTERVAL * Math.max(1, baselineMs));
         }
     }
 

@@ -127,6 +127,19 @@ class CoordinatorChoiceTest {
     }
 
     @Test
+    void fastProducerClearsTheBrokersThatWereSuspectedWithTheSlowOne() {
+        SlowCoordinators slow = new SlowCoordinators();
+        List<List<Integer>> replicas = List.of(List.of(1, 2, 3), List.of(2, 3, 4));
+        slow.suspectBrokers(List.of(3, 4), 0);
+        for (int interval = 0; interval < 2; interval++) {
+            slow.recordCommit(0, new TransactionWriter.Timings(0, 0, 0, REPLICATION_MS, REPLICATION_MS));
+            slow.recordCommit(1, new TransactionWriter.Timings(0, 0, 0, REPLICATION_MS, SLOW_REPLICATION_MS));
+            slow.checkProducers(replicas, brokerId -> false, 0);
+        }
+        assertThat(replicas).map(slow::countSuspects).containsExactly(0, 1);
+    }
+
+    @Test
     void sessionsLeaveTheirOwnSlowBrokerAndReturnAfterItsRecovery() {
         createGroups(18, 44);
         runCommits(60_000);
