@@ -49,6 +49,9 @@ final class TaskScheduler {
     /** The input that a new owner processes as {@link Role#ARRIVING}. */
     private static final long MAX_ARRIVAL_RECORDS = 4_096;
 
+    /** A slice that only starts lookups counts as one record. */
+    private static final long FIRST_RESULT_RECORDS = 16;
+
     private enum Role {
         /** Precedes each step of another task: a new owner's input has already waited for a failover. */
         ARRIVING(64_000, 2_000),
@@ -198,12 +201,18 @@ final class TaskScheduler {
 
         void addQuantum() {
             long quantumMicros = role.quantumMicros * (role.compareTo(Role.RESTORING_OWNER) < 0 ? 1 : restoreFactor);
+            if (role == Role.ARRIVING
+                    && Objects.requireNonNull(queuesByRole.get(Role.REPLAYING_OWNER))
+                            .isRunnable()) {
+                // The input of those tasks has waited as long, and they have no result yet.
+                quantumMicros = Role.RUNNING.quantumMicros;
+            }
             deficitMicros = Math.max(-MAX_DEBT_MICROS, Math.min(0, deficitMicros)) + quantumMicros;
         }
 
         boolean requestSlice(Entry entry, long lag) {
             if (entry.queuedRoles.add(role)) {
-                waiting.addLast(entry);
+                addEntry(entry);
             }
             if (!entry.equals(waiting.getFirst())) {
                 return false;
@@ -222,6 +231,17 @@ final class TaskScheduler {
                 grantMs = loop.getNowMs();
             }
             return !isDenied;
+        }
+
+        /** A task without a result has the next turn, because in a new JVM a turn of each other task takes seconds. */
+        private void addEntry(Entry entry) {
+            if (role == Role.ARRIVING && entry.arrivalRecordCount < FIRST_RESULT_RECORDS && !waiting.isEmpty()) {
+                Entry current = waiting.removeFirst();
+                waiting.addFirst(entry);
+                waiting.addFirst(current);
+            } else {
+                waiting.addLast(entry);
+            }
         }
 
         private long computeTurnMicros(long lag) {

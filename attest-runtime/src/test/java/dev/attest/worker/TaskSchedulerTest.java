@@ -6,6 +6,7 @@ import dev.attest.log.Cursor;
 import dev.attest.runtime.Scheduling;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TaskSchedulerTest implements Scheduling {
@@ -126,6 +127,38 @@ class TaskSchedulerTest implements Scheduling {
         tasks.forEach(task -> task.workedMs = 0);
         runRounds(100);
         assertThat(arriving.workedMs).isBetween(390L, 410L);
+    }
+
+    @Test
+    void arrivingTaskWithoutAResultHasTheNextTurn() {
+        List<FakeTask> earlier =
+                Stream.generate(() -> new FakeTask(Work.INPUT, 1, 100)).limit(6).toList();
+        earlier.forEach(task -> task.setArriving(true));
+        runRounds(12);
+        assertThat(earlier).allMatch(task -> task.workedMs > 0);
+        FakeTask late = new FakeTask(Work.INPUT, 1, 100);
+        late.setArriving(true);
+        long startMs = nowMs;
+
+        while (late.workedMs == 0) {
+            runRounds(1);
+        }
+
+        assertThat(nowMs - startMs).isLessThanOrEqualTo(300);
+    }
+
+    @Test
+    void ownersReplayOutranksTheInputOfArrivingTasks() {
+        FakeTask arriving = new FakeTask(Work.INPUT, 1, 10);
+        FakeTask replaying = new FakeTask(Work.OWNER_CHANGELOG, 0, 10);
+        runRounds(1);
+        arriving.setArriving(true);
+        arriving.workedMs = 0;
+        replaying.workedMs = 0;
+
+        runRounds(4);
+
+        assertThat(replaying.workedMs).isGreaterThanOrEqualTo(3 * arriving.workedMs);
     }
 
     @Test
