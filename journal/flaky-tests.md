@@ -23,3 +23,7 @@ The developers of 0.4.0 listed seven such tests. None of the failures had kept i
 ## Two seeds of the DSL's campaign
 
 Seeds 117 and 519 of 600 reported missing late records, also on earlier builds. The records were all in their topic, once each. The oracle took an output's partition for the task that wrote it, but a combiner finds late records before the stage, and writes them by key. When the key's task had no commit in the same transaction, the oracle never counted them. It now reads the input partition from a header of the record; nothing is excused. `PipelineSimulationTest` runs seed 117. The first guess, that the model and a task with two partitions disagree about lateness, did not fit seed 519.
+
+## A range that began at a marker
+
+`StateCoverageTest#abortedResultsOfAFormerInputArePrintedAsMissing` expected the printed range to begin at its own payment. After a change of the schedule, the random input before it ended with an offset that had no committed record. The input is recreated in that test, so the command cannot know that, and rightly began one offset earlier. The test now processes a payment of its own first; its assertion is unchanged.

@@ -138,6 +138,9 @@ class StateCoverageTest extends PlanTestBase {
 
     @Test
     void abortedResultsOfAFormerInputArePrintedAsMissing() {
+        // The printed range begins after the last result, and the random input can end without one.
+        appendPayment("kept", 1);
+        runWorker();
         long offset = getInput().getOffsets().end();
         var election = environment.cluster().getTransactionLog().withholdMarkers(output.getName()::equals);
         machine.setEnabled(true);
