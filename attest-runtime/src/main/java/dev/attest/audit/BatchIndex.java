@@ -116,7 +116,8 @@ final class BatchIndex {
         return range == null ? offset : Math.max(offset, range.getValue());
     }
 
-    private void addPage(long offset, BatchPage page) {
+    /** {@code page} was read at {@code offset}. */
+    void addPage(long offset, BatchPage page) {
         long expectedOffset = offset;
         for (BatchHeader batch : page.batches()) {
             if (batch.baseOffset() > expectedOffset || batch.kind() == BatchHeader.Kind.COMPACTED_MARKER) {

@@ -4,6 +4,7 @@ import dev.attest.audit.ConfirmedPositionCheck;
 import dev.attest.audit.DeadLetterOrigin;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
+import dev.attest.audit.HistoryPrefetch;
 import dev.attest.audit.LostCommitCheck;
 import dev.attest.audit.NamedResultSearch;
 import dev.attest.audit.OutputTopics;
@@ -74,6 +75,7 @@ public final class EvidenceVerification {
     private List<Request<Long>> sharedOutputAppends = List.of();
     private @Nullable Request<Long> controlEndAfterFinding;
     private @Nullable LostCommitCheck check;
+    private @Nullable HistoryPrefetch prefetch;
     private @Nullable Checks checks;
     private @Nullable CompletableFuture<Optional<HangingTransaction>> markerCheck;
     private @Nullable LogDamageException finding;
@@ -107,7 +109,9 @@ public final class EvidenceVerification {
     }
 
     /** Requires that all earlier claims are fenced, so that the receipt and the outputs' ends cover each of their results. */
-    void requestEvidence() {
+    void requestEvidence(PendingBarrier barrier) {
+        CommitPoint last = follower.getCopy().getLastCommit();
+        prefetch = last != null && follower.getLag() == 0 ? new HistoryPrefetch(changelog, last.offset(), barrier.getAppend()) : null;
         List<TopicPartition> partitions = Stream.concat(
                         program.getTopics().inputs().stream(),
                         Stream.of(changelog.partition().topic()))
@@ -176,6 +180,10 @@ public final class EvidenceVerification {
             CommitPoint last = follower.getCopy().getLastCommit();
             TaskHistory history = new TaskHistory(
                     reader, changelog.partition(), changelogId, barrier.getOffset(), barrier.getLeaderEpoch());
+            if (prefetch != null && last != null) {
+                prefetch.addTo(history, last.offset());
+            }
+            prefetch = null;
             OutputTopics outputs = classifyOutputs();
             TaskAudit audit = new TaskAudit(
                     changelog,
@@ -216,7 +224,7 @@ public final class EvidenceVerification {
     }
 
     boolean pollTearCheck(PassedBarrier barrier) {
-        boolean isDone = reader.poll(startChecks(barrier).tear());
+        boolean isDone = (prefetch == null || prefetch.isDone()) && reader.poll(startChecks(barrier).tear());
         awaited = reader.describeWait();
         return isDone;
     }

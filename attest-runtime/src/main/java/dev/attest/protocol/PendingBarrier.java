@@ -31,6 +31,10 @@ public final class PendingBarrier {
         return barrier;
     }
 
+    CompletableFuture<Long> getAppend() {
+        return append;
+    }
+
     /** Returns why the append failed, or null. */
     public @Nullable String getFailure() {
         return append.isDone() ? Scheduling.describeFailure(append) : null;

@@ -294,7 +294,7 @@ public final class Verifier {
             commitBeforeBarrier = follower.getCopy().getLastCommit();
             barrier = exclusive.appendBarrier(changelog, barrierNonce);
             follower.expectBarrier(barrier);
-            evidence.requestEvidence();
+            evidence.requestEvidence(barrier);
             claim.getTrace().recordStep(AcquisitionTrace.Step.FENCED);
         }
         long barrierOffset = barrier == null ? -1 : barrier.getOffset();
