@@ -98,21 +98,25 @@ def measure_faults(distribution, name, faults):
         workers[index] = start_process([attest, 'payments', *topics, *outputs, '--bootstrap-server', PROXIED, '--name', f'w{index}', '--state-directory', f'{directory}/w{index}',
                                         '--config', f'{directory}/w{index}.properties', '--http-port', BASE_PORT + 60 + index, '--peer-port', BASE_PORT + 80 + index],
                                        f'{directory}/w{index}.log', '-Xmx350m -XX:ActiveProcessorCount=1 ' + os.environ.get('WORKER_OPTIONS', ''))
+    def read_samples(): return [tuple(map(int, line.split())) for line in open(directory + '/waits') if line.endswith('\n')]
     def read_acquisitions(): return [line for index in workers for line in open(f'{directory}/w{index}.log') if 'acquired; steps' in line]
     observer = multiprocessing.Process(target=record_waits, args=('results', directory + '/waits'), daemon=True); observer.start()
-    load = start_process([attest, 'load', *topics, '--bootstrap-server', DIRECT, '--rate', 100, '--duration', '30m'], directory + '/load.log', '-Xmx200m')
+    load = start_process([attest, 'load', *topics, '--bootstrap-server', DIRECT, '--rate', os.environ.get('RATE', 300), '--duration', '30m'], directory + '/load.log', '-Xmx200m')
     try:
         for index in range(WORKER_COUNT): start_worker(index)
         for number, fault in enumerate(faults):
             wait_until(lambda: all(abs(count_tasks(index, 'running') - TASKS_PER_WORKER) <= 1 for index in workers) and sum(count_tasks(index, 'standby') for index in workers) >= TASK_COUNT)
-            time.sleep(7); append_ms = measure_append_ms(name + '-probe'); earlier = set(read_acquisitions())
+            time.sleep(7); append_ms = measure_append_ms(name + '-probe')
+            # An open transaction of an earlier run can block the observer.
+            wait_until(lambda: len({partition for now, partition, _ in read_samples() if now > time.time() * 1000 - 1500}) == TASK_COUNT)
+            earlier = set(read_acquisitions())
             victim = number % WORKER_COUNT; fault_ms = int(time.time() * 1000)
             workers[victim].send_signal({'kill': signal.SIGKILL, 'stop': signal.SIGTERM}[fault]); workers[victim].wait(); time.sleep(3.5)
             lines = [line for line in read_acquisitions() if line not in earlier]; steps = {}
             for line in lines:
                 for step, time_ms in re.findall(r'(\w+)=(\d+)', line): steps.setdefault(step, []).append(int(time_ms))
             moved = {int(re.search(r'Task (\d+)', line)[1]) for line in lines}
-            samples = [tuple(map(int, line.split())) for line in open(directory + '/waits') if line.endswith('\n')]
+            samples = read_samples()
             def find_longest(start_ms, end_ms): return [max((wait, now - fault_ms) for now, partition, wait in samples if partition == task and start_ms <= now < end_ms) for task in moved]
             stalls = find_longest(fault_ms, time.time() * 1000)
             print(json.dumps({'name': name, 'fault': fault, 'at': fault_ms, 'victim': victim, 'tasks': len(moved), 'R': append_ms,
