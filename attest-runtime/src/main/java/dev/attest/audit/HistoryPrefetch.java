@@ -21,8 +21,9 @@ public final class HistoryPrefetch {
         this.startOffset = startOffset;
         result = changelog
                 .scheduling()
-                .watch(barrierAppend.thenCompose(offset ->
-                        changelog.log().readBatches(changelog.partition(), startOffset, EvidenceReader.TAIL_PAGE_BYTES)));
+                .watch(barrierAppend.thenCompose(offset -> changelog
+                        .log()
+                        .readBatches(changelog.partition(), startOffset, EvidenceReader.TAIL_PAGE_BYTES)));
     }
 
     public boolean isDone() {
@@ -39,7 +40,8 @@ public final class HistoryPrefetch {
                 .filter(batch -> batch.lastOffset() >= commitOffset)
                 .toList();
         if (page.nextOffset() > history.endOffset && hasAllMarkers(tail)) {
-            history.batches.addPage(commitOffset, new BatchPage(tail, page.nextOffset(), page.highWatermark(), page.decoder()));
+            history.batches.addPage(
+                    commitOffset, new BatchPage(tail, page.nextOffset(), page.highWatermark(), page.decoder()));
         }
     }
 

@@ -111,7 +111,9 @@ public final class EvidenceVerification {
     /** Requires that all earlier claims are fenced, so that the receipt and the outputs' ends cover each of their results. */
     void requestEvidence(PendingBarrier barrier) {
         CommitPoint last = follower.getCopy().getLastCommit();
-        prefetch = last != null && follower.getLag() == 0 ? new HistoryPrefetch(changelog, last.offset(), barrier.getAppend()) : null;
+        prefetch = last != null && follower.getLag() == 0
+                ? new HistoryPrefetch(changelog, last.offset(), barrier.getAppend())
+                : null;
         List<TopicPartition> partitions = Stream.concat(
                         program.getTopics().inputs().stream(),
                         Stream.of(changelog.partition().topic()))
@@ -224,7 +226,8 @@ public final class EvidenceVerification {
     }
 
     boolean pollTearCheck(PassedBarrier barrier) {
-        boolean isDone = (prefetch == null || prefetch.isDone()) && reader.poll(startChecks(barrier).tear());
+        boolean isDone = (prefetch == null || prefetch.isDone())
+                && reader.poll(startChecks(barrier).tear());
         awaited = reader.describeWait();
         return isDone;
     }

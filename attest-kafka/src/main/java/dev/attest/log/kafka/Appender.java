@@ -46,7 +46,7 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
     /** A failover appends several claims or barriers at once. One that misses a request waits for its whole replication. */
     private static final long LINGER_MS = 3;
 
-    record Append(int partition, SimpleRecord record, long maxSizeBytes) {}
+    record Append(int partition, SimpleRecord record, long maxSizeBytes, boolean isOrdered) {}
 
     /** Shared, because all standbys of a worker open the same connections at once, and appends would wait for each. */
     private final FixedRequest<Boolean> emptyRequest =
@@ -58,9 +58,6 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
     private final RequestLoop.Policy policy;
     private final AtomicLong sendTimeMs = new AtomicLong(Long.MIN_VALUE);
     private volatile CompletableFuture<?> lastOrderedAppend = CompletableFuture.completedFuture(null);
-    private CompletableFuture<?> lastUnorderedOnFirstConnection = CompletableFuture.completedFuture(null);
-    private long unorderedSendTimeMs = Long.MIN_VALUE;
-    private boolean usesSecondConnection;
 
     /** Uses the connections with {@code connectionIndex} and with the next index. */
     Appender(RequestLoop loop, String topic, int connectionIndex, ProducerQuota quota) {
@@ -72,7 +69,7 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
 
     /** Sends a request without effect on each connection that an append to {@code partition} could use. */
     void openConnection(int partition) {
-        for (RequestLoop.Policy connection : List.of(policy, getSecondPolicy())) {
+        for (RequestLoop.Policy connection : List.of(policy, policy.withConnection(policy.connectionIndex() + 1))) {
             var unused = loop.call(createRoute(partition), connection, emptyRequest);
         }
     }
@@ -83,31 +80,22 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
 
     CompletableFuture<AppendResult> append(
             int partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {
-        CompletableFuture<AppendResult> result = send(policy, partition, timestampMs, key, value);
+        CompletableFuture<AppendResult> result = send(partition, timestampMs, key, value, /* isOrdered= */ true);
         lastOrderedAppend = result;
         return result;
     }
 
-    /**
-     * Joins the unordered append that lingers, if any, and else avoids the connection with an unanswered append. A tombstone follows
-     * the ordered appends.
-     */
-    synchronized CompletableFuture<Long> appendUnordered(int partition, byte[] key, byte @Nullable [] value) {
-        if (value == null && !lastOrderedAppend.isDone()) {
-            return append(partition, key, value);
-        }
-        if (BrokerConnections.getNowMs() >= unorderedSendTimeMs) {
-            usesSecondConnection = !lastOrderedAppend.isDone() || !lastUnorderedOnFirstConnection.isDone();
-        }
-        CompletableFuture<AppendResult> result = send(
-                usesSecondConnection ? getSecondPolicy() : policy, partition, System.currentTimeMillis(), key, value);
-        lastUnorderedOnFirstConnection = usesSecondConnection ? lastUnorderedOnFirstConnection : result;
-        unorderedSendTimeMs = sendTimeMs.get();
-        return result.thenApply(AppendResult::offset);
+    /** Uses the second connection while the first has a request in flight. A tombstone follows the ordered appends. */
+    CompletableFuture<Long> appendUnordered(int partition, byte[] key, byte @Nullable [] value) {
+        return value == null && !lastOrderedAppend.isDone()
+                ? append(partition, key, value)
+                : send(partition, System.currentTimeMillis(), key, value, /* isOrdered= */ false)
+                        .thenApply(AppendResult::offset);
     }
 
-    private RequestLoop.Policy getSecondPolicy() {
-        return policy.withConnection(policy.connectionIndex() + 1);
+    @Override
+    public boolean mayUseNextConnection(Append append) {
+        return !append.isOrdered();
     }
 
     private Route createRoute(int partition) {
@@ -115,21 +103,18 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
     }
 
     private CompletableFuture<AppendResult> send(
-            RequestLoop.Policy connection,
-            int partition,
-            long timestampMs,
-            byte @Nullable [] key,
-            byte @Nullable [] value) {
+            int partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value, boolean isOrdered) {
         return loop.call(
                 createRoute(partition),
-                connection,
+                policy,
                 this,
                 new Append(
                         partition,
                         new SimpleRecord(timestampMs, key, value),
                         DefaultRecord.MAX_RECORD_OVERHEAD
                                 + PackedRecords.getLength(key)
-                                + PackedRecords.getLength(value)));
+                                + PackedRecords.getLength(value),
+                        isOrdered));
     }
 
     @Override

@@ -331,6 +331,9 @@ public final class RequestLoop implements ThreadSupervisor.Job {
                     return null;
                 }
                 connection = BrokerConnections.getConnection(broker, policy.connectionIndex());
+                if (type.mayUseNextConnection(input) && connections.isBusy(connection)) {
+                    connection = BrokerConnections.getConnection(broker, policy.connectionIndex() + 1);
+                }
                 return connection;
             } catch (RuntimeException e) {
                 route.handleFailure();

@@ -18,6 +18,11 @@ public interface RequestType<I, O> {
     /** Returns a function that gives the result of each of {@code inputs}, or throws its error. */
     Function<I, O> readResponse(List<I> inputs, AbstractResponse response);
 
+    /** Returns whether the call may use the connection with the next index while its own has a request in flight. */
+    default boolean mayUseNextConnection(I input) {
+        return false;
+    }
+
     /** Returns the earliest time for the request of a new call. Thread-safe. */
     default long selectSendTimeMs(I input, long nowMs) {
         return 0;
