@@ -80,7 +80,7 @@ final class MoveReconciler {
      * with that (journal/handover.md).
      */
     private void transferTasks() {
-        int remainingCount = Math.max(settings.minTransferLimit(), cluster.candidates.size() / 2);
+        int remainingCount = computeTransferLimit();
         List<Assignment> ready = new ArrayList<>();
         for (Assignment assignment : assignments) {
             WorkerView owner = assignment.owner;
@@ -116,6 +116,12 @@ final class MoveReconciler {
                 remainingCount--;
             }
         }
+    }
+
+    /** Grows with the tasks of a worker too, because a batch takes as long as a commit of its donor. */
+    private int computeTransferLimit() {
+        int workerCount = Math.max(1, cluster.candidates.size());
+        return Math.max(settings.minTransferLimit(), Math.max(workerCount, cluster.tasks.size() / workerCount) / 2);
     }
 
     private static boolean isTargetOwnerReady(Assignment assignment, WorkerView owner) {

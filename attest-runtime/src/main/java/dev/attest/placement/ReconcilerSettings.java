@@ -5,7 +5,7 @@ package dev.attest.placement;
  *
  * @param maxBytesInFlight the state that one worker restores at once, or takes over at once, for optional moves
  * @param minCopyBytes the least that a copy counts against that limit
- * @param minTransferLimit the optional transfers at once are at most this many, or one for every two workers
+ * @param minTransferLimit the optional transfers at once are at most this many, one for every two workers, or half of a worker's tasks
  * @param acquisitionTimeoutMs the time after which an owner's replay no longer counts as short
  * @param releaseTimeoutMs the time after which a live worker that has not released a task is fenced
  */

@@ -335,6 +335,24 @@ class PlannerTest {
     }
 
     @Test
+    void returnsThousandsOfTasksToFewWorkersInFewBatches() {
+        ModelCluster cluster = startCluster(2048, 1, 1, 1);
+        Worker survivor = cluster.listAvailable().get(0);
+        cluster.addWorkers(3);
+        int batchCount = 0;
+        for (int round = 0; round < 200 && cluster.listTasks(survivor).size() > 600; round++) {
+            int previousCount = cluster.ownerChangeCount;
+            cluster.applyPlan();
+            batchCount += cluster.ownerChangeCount > previousCount ? 1 : 0;
+            // Each batch takes long enough for the copies of the next one.
+            IntStream.range(0, 6).forEach(step -> cluster.advanceWorkers());
+        }
+
+        assertThat(cluster.listTasks(survivor)).hasSizeLessThanOrEqualTo(600);
+        assertThat(batchCount).as("batches; 32 tasks in each would need 46").isLessThan(35);
+    }
+
+    @Test
     void endsHandoverBatchAtItsByteLimit() {
         ModelCluster cluster = startCluster(20, 1, 1, 1);
         Worker added = cluster.addWorkers(1).get(0);
