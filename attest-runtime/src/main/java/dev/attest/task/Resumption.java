@@ -5,7 +5,12 @@ import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.protocol.OwnershipContext;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +22,16 @@ public final class Resumption {
     /** Restarts whenever another task runs, because a slow machine needs the priority most. */
     private static final long TIMEOUT_MS = 15_000;
 
+    /** For each task. Two processes with copies of one directory would otherwise replace each other's placements. */
+    private static final int MAX_REPLACEMENT_COUNT = 2;
+
     private final OwnershipContext ownership;
+    private final long replacementMs;
+
+    /** By partition, the offsets of the placements that this process has replaced. */
+    private final Map<Integer, Set<Long>> replacedOffsets = new HashMap<>();
+
     private volatile boolean isPending = true;
-    private long replacementMs;
     private long deadlineMs;
     private long maxRunningCount = -1;
 
@@ -36,7 +48,6 @@ public final class Resumption {
     /** Ends the resumption, and returns true, if none of {@code tasks} is resuming. */
     public boolean pollEnd(List<Task> tasks, long nowMs) {
         if (nowMs >= replacementMs) {
-            replacementMs = Long.MAX_VALUE;
             tasks.forEach(task -> replacePredecessor(task.getPartition()));
         }
         long runningCount = tasks.stream()
@@ -51,17 +62,21 @@ public final class Resumption {
     }
 
     /**
-     * Places the task on this process if its owner is an earlier process of this directory. The coordinator would do the
-     * same, but after a restart of all workers it is busy with its own start. Its next placement corrects a conflict.
+     * Places the task on this process if its owner or next owner is an earlier process of this directory. The coordinator
+     * would do the same, but after a restart of all workers it is busy with its own start. Its next placement corrects a
+     * conflict. One that it has computed before it knew this process is replaced again.
      */
     private void replacePredecessor(int partition) {
         TaskControl control = ownership.control().getTask(partition);
         WorkerId worker = ownership.worker();
         Placement current = findPlacement(control);
-        if (current == null
-                || current.owner() == null
-                || current.owner().equals(worker)
-                || !current.owner().hasSameDirectory(worker)) {
+        WorkerId owner = findNextOwner(current);
+        if (current == null || owner == null || owner.equals(worker) || !owner.hasSameDirectory(worker)) {
+            return;
+        }
+        Set<Long> offsets = replacedOffsets.computeIfAbsent(partition, absent -> new HashSet<>());
+        if (offsets.size() == MAX_REPLACEMENT_COUNT
+                || !offsets.add(Objects.requireNonNull(control.placement()).offset())) {
             return;
         }
         List<Long> revokedClaims = control.claims().stream()
@@ -70,7 +85,7 @@ public final class Resumption {
                 .map(Logged::offset)
                 .toList();
         List<WorkerId> standbys = current.standbys().stream()
-                .filter(standby -> !standby.equals(worker))
+                .filter(standby -> !standby.hasSameDirectory(worker))
                 .toList();
         var unused = ownership
                 .writer()

@@ -32,6 +32,24 @@ class ResumptionTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void tasksThatTheCoordinatorHasLeftWithoutAnOwnerResumeWithoutIt() {
+        startWorkers(1, 1, TASK_COUNT, 20_000);
+        Machine machine = fleet.machines().get(0);
+        Route heartbeatFetch =
+                new Route(Route.Kind.FETCH, environment.getTopics().getHeartbeat());
+        machine.setEnabled(false);
+        machine.setOnNextStart(process -> process.getConnection().setRoutesDown(heartbeatFetch::equals));
+        getFirstProcess().requestStop();
+        assertThat(scheduler.runUntil(() -> fleet.listProcesses().isEmpty(), 90_000))
+                .isTrue();
+
+        machine.setEnabled(true);
+        runFor(5_000);
+
+        assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(TASK_COUNT);
+    }
+
+    @Test
     void standbysAndThePeerPortWaitForTheOwnersOfTheirWorker() {
         startWorkers(WORKER_COUNT, 1, TASK_COUNT, 20_000);
         List<Integer> standbyPartitions = listPartitions(PhaseName.STANDBY);
