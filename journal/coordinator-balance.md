@@ -76,4 +76,4 @@ in any case.
 | 25 to 27% | 356, 1,109 | 376, 1,435 | 319, about 1,000; 312, 830 |
 | 41 to 44% | | 370, 1,236 | 397, 2,108 |
 
-Most transactions have a replica on any one broker, so no choice of coordinators avoids it.
+Most transactions have a replica on any one broker, so no choice of coordinators avoids it. [A later design](slow-broker.md) also separates its tasks.
