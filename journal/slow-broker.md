@@ -68,6 +68,7 @@ Two workers with six tasks each, 600 events/s, on four cores of a busy machine. 
 - Plain transactional producers with random IDs ran beside them. In the "tenth" phase of the first two layouts, those without a replica there had means of 43 to 986 ms, depending on their IDs, and the one with a replica 790 to 2,539. After the kill, one of the former waited over 7 s in eight of the twelve runs.
 - The tester's case went from a ratio of 4.3 to 1.1 and 1.0.
 - In the first mixed run, one session took 34 s to leave the slow coordinator. The likely cause was that both of its producers stayed suspects, so a fast producer now clears its brokers.
+- One more run of each layout followed that change. The other tasks' steady, half and tenth means were 169, 148 and 137 in groups, with at most 254 after the kill, and 208, 246 and 235 when mixed. There the p99 still rose from 424 to 1,035.
 - **Cost.** Healthy requests and cores did not change: 168 to 190 requests/s against 166 to 181, and one run of the old build with 107. While tasks are separated, a session has up to five more transactions a second: in the "half" phase, the mixed layout had 179 to 204 requests/s, and 24% more than steady with four sessions. The separated tasks have one producer instead of two, and wait about a third longer than they did. Without the wait for a slow input leader, fetches fell from 107 to 54 a second.
 
 **At the full shape** (799a9790, one run: 160 workers with 5.9 GB each, 66 brokers in groups, R = 20 ms; all 243,909,367 results were right). These are the p50, p90 and p99 of each task's longest wait in a second, in ms.
@@ -90,11 +91,11 @@ Ending the session, so that the other tasks are acquired again, was not built. I
 
 ## Wrong guesses
 
-- **The own group is always best.** In the model it made the slow broker's tasks 30 to 40% slower, and they are the application's p99. So a session leaves it when its commit requests take three times their baseline. Sessions leave a few at a time, and stop when a fifth of the other groups' sessions have left, because all brokers are slow then. This rule has only a unit test: it did not fire in the small runs above, which preceded a change that makes it more sensitive.
+- **The own group is always best.** In the model it made the slow broker's tasks 30 to 40% slower, and they are the application's p99. So a session leaves it when its commit requests take three times their baseline. Sessions leave a few at a time, and stop when a fifth of the other groups' sessions have left, because all brokers are slow then. It did not fire in the table's runs, so the baseline now pools both producers. In the last run it fired after 18 s; its gain is known only from the model.
 - **The first measurement showed almost no gain.** The load generator had one connection to each leader, so it delayed the fast partitions' input too. Any producer does.
 - **Any lateness is worth a separation.** With a threshold of 44 ms, the late tasks' wait doubled for a gain of a few tens of milliseconds. It is now at least 100 ms.
 - **Half of the buffer is a limit.** One slice of a backlog exceeded it and stopped the other tasks for 1.5 s in the simulation. The excess no longer counts against them.
 
 ## Tests
 
-`SlowCoordinatorTest`, `CoordinatorChoiceTest`, `DeferredFetchTest`, `DeadBrokerIT` and `SlowPartitionTest`. The last one also runs the fault campaign with slow partitions; 300 seeds passed. So did 450 seeds of which two thirds had damage to the log, and 276 had separate commits.
+`SlowCoordinatorTest`, `CoordinatorChoiceTest`, `DeferredFetchTest`, `DeadBrokerIT` and `SlowPartitionTest`. The last one also runs the fault campaign with slow partitions; 300 seeds passed, and 200 on the final code. So did 450 seeds of which two thirds had damage to the log, and 276 had separate commits.
