@@ -11,7 +11,17 @@ A processor already announces its keys with `prefetch`. While lookups take over 
 - **The wait ends after 1 s.** The task then reads for itself, so the detection of a hanging read is unchanged.
 - **A thread does four reads.** With one each, the read threads took 11 µs of CPU time for each event; with four, 8.5 µs.
 
-Lookups without `prefetch`, scans and sweeps still block the thread.
+Lookups without `prefetch` and scans still block the thread: their caller needs the result before it returns.
+
+## Sweeps
+
+A sweep's step read about 512 KiB from all runs inside the seal of a commit, which `BlockingReadsTest` showed. While the disk is slow, `SweepReader` now merges those entries on a read thread. Commits sweep nothing until they are there, and the next step makes up for that. The task thread lays the memtable over them, as it did over the runs, and the digest at the sweep's end checks the result as before.
+
+- A merge keeps the entries valid, and a flush does not. After two invalid or failed reads the task reads for itself, or a task that checkpoints after each commit would never finish a sweep.
+- A worker holds at most 16 such steps. Further sweeps read on the task thread.
+- Not chosen: reading ahead into the page cache. The task thread would still make the calls, and wait whenever memory is short.
+
+`SweepTest#sweepOnASlowDiskKeepsItsPaceAndMissesNoEntry` covers late and invalid reads. The gain in waits was not measured.
 
 ## Result
 

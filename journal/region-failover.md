@@ -86,7 +86,7 @@ With 5.5 GB and those 1,500,000 records, the store was SeaweedFS (`--weed`) and 
 
 Both targets are **missed**. A run on an idle machine failed in the script's upload, and was not repeated.
 
-- **30 s.** In run 3, about 11 s passed before the command halted the tasks: its start and its plan. Four tasks then adopted their prefetched files within 0.4 s, seven after 7 s and two after 15 s. In run 2, at least two needed 11 s. So later adoptions wait for tasks that already run on that core. The cause is not diagnosed. The filter loads and the priority of a task that was taken over are suspects.
+- **30 s.** In run 3, about 11 s passed before the command halted the tasks: its start and its plan. Four tasks then adopted their prefetched files within 0.4 s, seven after 7 s and two after 15 s. In run 2, at least two needed 11 s. So later adoptions wait for tasks that already run on that core. [The cause](deferred-adoption.md) was found later.
 - **Half the speed of a download.** The prefetch reached a third. It is bound by its core: the worker had used 36 to 40 s of CPU time, its start included, because it verifies every entry. Its 155 MB/s would meet the target on a network of up to about 2.5 Gbit/s.
 
 More than one worker's share was not run, although one command plans all tasks.
