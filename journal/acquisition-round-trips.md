@@ -42,6 +42,8 @@ Three alternating runs of each build, with two kills and a SIGTERM each. Each fa
 | The same for the worst task | 1,871 (1,722 to 2,304) | 1,670 (1,439 to 2,000) | |
 | Longest wait in the 2 s before | 1,025 | 1,038 | |
 
+With the connection chosen at the send, one further run had four kills: the first commit after 520 to 630 ms, and a longest wait of 1,403 to 1,519 ms for the worst task. Its one SIGTERM was worse than those below, with 690 and 1,419 ms: the commit of the median task started 240 ms after its input was processed.
+
 | SIGTERM | Before | After |
 | --- | --- | --- |
 | Release to first commit | 830 (822 to 861) | 515 (426 to 555) |
@@ -70,5 +72,5 @@ A task that is ready more than 100 ms after the first one still misses the spare
 ## Wrong guesses
 
 - That the order of the steps had to change. All the gain was in requests that the protocol does not name.
-- That the caller could tell which connection is free. Two versions of that rule each left a race with the linger.
+- That the caller could tell which connection is free. With two versions of that rule, traces still showed claims or barriers waiting beside a free connection.
 - That the rig could run at the full shape's R of 35 ms. Its two cores were then saturated, and R was 70 ms anyway.

@@ -89,7 +89,7 @@ the same broker loads again.
 ## Two elections
 
 More rounds of probe and description only raise the number of elections that defeat them. The leader epoch, rejected above, now
-precedes each description on the same connection, which adds no round trip. That the coordinator follows it late does no harm: its
+precedes each description on the same connection, which was meant to add no round trip, [but did](acquisition-round-trips.md). That the coordinator follows it late does no harm: its
 log loses the described record only while the broker is a follower, and that takes a new epoch. Without the ACL, a fence
 initializes the ID, and a repeated commit ends its session. An initialization erases the outcome that a skipped marker needs, so
 brokers that skip markers are refused without the ACL. `fence.pml` was not changed; this is its case of no unnoticed election.
