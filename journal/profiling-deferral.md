@@ -18,7 +18,7 @@ Version 0.4.0 tried to get that by writing -1 into `Tier3DelayOn` and `Tier3Dela
 
 ## Method
 
-One worker on one core of a shared 32-core Xeon virtual machine, with Java 17: 13 tasks and 13 standbys of an application with 2,048 tasks, 170 million imported IDs (4.3 GB), 114,000 merchants and 2,500 events/s. A second worker with a fixed placement owned the other 13 active tasks, and wrote the control records of 158 absent workers. The measured one was killed, its files, jars and class archive were evicted from the page cache, and it was launched 2 s later. Variants alternated. All 10.9 million results of the runs for the first six rows below were checked and right; the later runs were only timed.
+One worker on one core of a shared 32-core Xeon virtual machine, with Java 17: 13 tasks and 13 standbys of an application with 2,048 tasks, 170 million imported IDs (4.3 GB), 114,000 merchants and 2,500 events/s. A second worker with a fixed placement owned the other 13 active tasks, and wrote the control records of 158 absent workers. The measured one was killed, its files, jars and class archive were evicted from the page cache, and it was launched 2 s later. Variants alternated. All 14.4 million results of that application were checked and right. The series with little state were only timed.
 
 *First* is the time from the launch until every task has a visible result, and *caught up* until no wait exceeds 0.7 s. The host's other load changed the core's speed by up to 1.8 times, so compare only within a row. On *a half* or *a third* of the core, busy loops took the rest, and caught up means 1.5 s. A third gives about the times of [the 160 machines](where-the-time-goes.md).
 
@@ -34,8 +34,9 @@ One worker on one core of a shared 32-core Xeon virtual machine, with Java 17: 1
 | The deferral lasts 45 s longer. A third; the earlier run had a profiler | 1 | | 53 to 38. A second rise of the waits, to 5 s, is gone |
 | Replays and first results precede the backlogs of [arriving tasks](stall-at-full-rate.md). A third | 1 | 19.2 to 13.1 | 32 to 28 |
 | **All, with the other changes of this release,** while the host was quieter | 3 | 4.0, 3.9, 4.8 to 3.1, 3.5, 3.9 | 5.9, 6.4, 8.5 to 4.3, 5.3, 9.0 |
+| The same on a third | 1 | 15.6 to 13.1 | 28 to 29 |
 
-In the last row, fixed work on the same core took 10 to 25% longer during the new build's runs. Divided by that speed, the CPU time until the first results fell by 28 to 39%.
+**So the whole gain is about a sixth on a quiet host,** and far less than the first rows suggest, which ran on a busy one. The last pair shows none in the catch-up. Its waits rose again from 7 to 12 s, about 10 s after the first tasks ran. That is when a recovery's priority expires, so that standbys, merges and the peer port start during the backlog. A priority that lasts for as long as the backlog shrinks is untried; it would leave the standbys closed for longer.
 
 Three small changes were not timed alone. In profiles, Jetty's start of the MBean server had taken 84 ms, deriving the agreement for every member record 39 ms, and JNA ran `ldconfig`.
 
@@ -51,7 +52,7 @@ So the restart that had become slower than in 0.3.0 is as fast again. It had mor
 
 ## Where the time goes
 
-CPU time until the first results, in ms, in the second pair of the last row:
+CPU time until the first results, in ms, in the second of those three pairs:
 
 | Threads | Before | After | What they do now |
 | --- | --- | --- | --- |
@@ -61,7 +62,7 @@ CPU time until the first results, in ms, in the second pair of the last row:
 | Control thread | 328 | 345 | Half reads the control topic |
 | Kafka's request and commit threads | 438 | 452 | A third is the metadata of 2,048 partitions, which each connection loads |
 | Background jobs and reads | 338 | 310 | Kafka's class initializers, uncovered filters, and 81 MB of reads |
-| The whole process | 3,700 | 3,290 | The core was a quarter slower in the second run |
+| The whole process | 3,700 | 3,290 | |
 
 The core is never idle, so nothing is left to overlap.
 
@@ -84,7 +85,7 @@ One run of 799a9790, which has the first six rows, with 5.9 GB on each worker an
 
 ## Built and not adopted
 
-[Lambdas as ordinary classes](../experiments/lambda-classes/README.md). A restart links 2,270 lambdas, of which the class archive has 1,913. Without that linking, the CPU time until the first results, divided by the core's speed, was 3.69, 3.70 and 3.74 s against 4.18, 4.09 and 3.87. But such a class adds a visible stack frame, and `CallRevocation` decides from the frames whether a hanging call can be abandoned. The shipped code would also differ from the code that the unit and simulation tests run.
+[Lambdas as ordinary classes](../experiments/lambda-classes/README.md). A restart links 2,270 lambdas, of which the class archive has 1,913. Without that linking, the CPU time until the first results was 3.2, 3.8 and 3.0 s against 4.2, 3.3 and 3.8. But such a class adds a visible stack frame, and `CallRevocation` decides from the frames whether a hanging call can be abandoned. The shipped code would also differ from the code that the unit and simulation tests run.
 
 | Tried without a clear gain | Runs |
 | --- | --- |
@@ -95,4 +96,5 @@ One run of 799a9790, which has the first six rows, with 5.9 GB on each worker an
 ## Wrong guesses
 
 - That restoring the code of 0.4.0 would show the gain with a realistic state. It showed none, which led to the compilation log.
+- That timing fixed work on the same core would cancel the host's noise. It took 10 to 27% longer beside the new build in all four pairs, so it depends on the build too.
 - That `SIGSTOP` and `SIGCONT` emulate a slow core. Each signal woke 256 parked read threads, which then took a quarter of the CPU time.
