@@ -512,7 +512,8 @@ public final class TaskAudit {
     public void delayFirstRound() {
         if (round == null && auditedCommit == null && nextRoundMs > scheduling.getNowMs()) {
             double fraction = 0.2 + 0.6 * (getTask() * GOLDEN_RATIO % 1);
-            nextRoundMs += (long) (fraction * computeIntervalMs(context.settings()) / TICK_MS) * TICK_MS;
+            long tickCount = (long) (fraction * computeIntervalMs(context.settings()) / TICK_MS);
+            nextRoundMs += tickCount * TICK_MS;
         }
     }
 

@@ -113,7 +113,7 @@ final class SlowTasks {
             replicationMs = Double.isNaN(replicationMs)
                     ? sampleMs
                     : replicationMs
-                            + SMOOTHING_FACTOR * (Math.min((double) sampleMs, computeThresholdMs()) - replicationMs);
+                            + SMOOTHING_FACTOR * (Math.min(sampleMs, (double) computeThresholdMs()) - replicationMs);
         }
         if (isConclusive || !scores.isEmpty()) {
             for (Participant task : tasks) {
