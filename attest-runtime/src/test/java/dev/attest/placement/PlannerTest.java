@@ -511,7 +511,7 @@ class PlannerTest {
 
     @Test
     void leavingOwnerDoesNotWaitForAStandbyThatReturnedWithAnotherDefinition() {
-        ModelCluster cluster = startCluster(1, 3, 1, 1);
+        ModelCluster cluster = startCluster(6, 3, 1, 1);
         Worker standby = cluster.workers.get(cluster.placements[0].standbys().get(0));
         Worker restarted = cluster.restartWorker(standby);
         standby.status = Status.ABSENT;
@@ -521,7 +521,7 @@ class PlannerTest {
         stopWorker(cluster.workers.get(cluster.placements[0].owner()), 5_000);
         cluster.converge();
 
-        assertThat(cluster.listTasks(cluster.listAvailable().get(0))).hasSize(1);
+        assertThat(cluster.listTasks(cluster.listAvailable().get(0))).hasSize(6);
     }
 
     private static void stopWorker(Worker worker, long elapsedMs) {
