@@ -13,4 +13,5 @@ Model testers and reviews found these. Each has a test that is expected to fail.
 | `requireDeterminism` does not halt at another producer's delayed record in a stage (`SourcePartitionsTest`) | Halt at a record without a header below the operator's time | The records that an unordered version left in the stage look the same |
 | An outage with the call stack of a recent bad record is dead-lettered (`RepeatedFailureTest`) | Give every record the 5 s | A series of bad records then takes [5 s each](bad-records.md#retries), as failures [without a stack trace](undecidable-cases.md#a-failure-has-neither-a-stack-trace-nor-a-message) do |
 | | Try all failing records of a backlog, discard the effects, and wait once for all | It keeps the throughput, but each bad record still delays its successors by 5 s, and the task must rewind uncommitted work |
+| A reload deletes another processor's entries, after [a printed loss](reload-of-a-shared-store.md) (`TableDowntimeTest`) | Keep the entries that no row explains | A row whose tombstone was missed looks the same, unless the store records each entry's writer |
 | A global table halts at any gap (`TableDowntimeTest`) | Halt only a join that needs the row | The gap is known in the forwarding task, and would have to reach all readers through the stage |

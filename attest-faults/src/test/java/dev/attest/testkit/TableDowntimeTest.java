@@ -58,6 +58,32 @@ class TableDowntimeTest {
 
     @Test
     void reloadThatDeletesAnotherProcessorsEntryNeedsAcceptance() {
+        SimulatedJob job = missTombstoneOfASharedStore();
+
+        assertThatThrownBy(() -> createRecovery(job)
+                        .apply(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT)))
+                .hasMessageContaining("another processor has written to store 'table'");
+    }
+
+    @Test
+    @KnownBug("the other processor's entry")
+    void reloadKeepsAnEntryThatAnotherProcessorWrote() {
+        SimulatedJob job = missTombstoneOfASharedStore();
+
+        ResultPolicy policy =
+                new ResultPolicy(/* mayRepeat= */ false, /* maySkip= */ true, /* isMatchConfirmed= */ false);
+        createRecovery(job).apply(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, policy));
+        createRecovery(job).apply(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
+        job.settle();
+        job.sendRecord(INPUT, 0, "", "", 4);
+
+        List<String> results = job.readValues(OUTPUT);
+        assertThat(results).hasSize(2);
+        assertThat(results.get(1)).as("the other processor's entry").isEqualTo("written");
+    }
+
+    /** Returns a halted job whose table's store also has an entry of the processor of {@link #INPUT}. */
+    private static SimulatedJob missTombstoneOfASharedStore() {
         var table = KeyValueSpec.of("table", Serdes.String(), Serdes.String());
         SimulatedJob job = new SimulatedJob(
                 Application.builder()
@@ -83,19 +109,7 @@ class TableDowntimeTest {
             compactRows(job);
         }
         assertThatThrownBy(job.restartWorker()::throwNextHalt).hasMessageContaining("delete.retention.ms");
-
-        assertThatThrownBy(() -> createRecovery(job)
-                        .apply(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT)))
-                .hasMessageContaining("another processor has written to store 'table'");
-
-        ResultPolicy policy =
-                new ResultPolicy(/* mayRepeat= */ false, /* maySkip= */ true, /* isMatchConfirmed= */ false);
-        createRecovery(job).apply(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, policy));
-        createRecovery(job).apply(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
-        job.settle();
-        job.sendRecord(INPUT, 0, "", "", 4);
-
-        assertThat(job.readValues(OUTPUT)).containsExactly("null", "null");
+        return job;
     }
 
     private static void compactRows(SimulatedJob job) {
