@@ -31,8 +31,8 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
     private static final RequestLoop.Policy PARTITION_POLICY =
             new RequestLoop.Policy(/* connectionIndex= */ 0, /* timeoutMs= */ 2_000, /* isRepeatable= */ true);
 
-    /** A connection has one request in flight, so the leader epoch has its own. */
-    private static final int EPOCH_CONNECTION_INDEX = 7;
+    /** A connection has one request in flight, so the leader epoch has its own. No other caller uses this index. */
+    private static final int EPOCH_CONNECTION_INDEX = 33;
 
     /** One broker's time as the coordinator in one leader epoch of the transaction log. */
     record Term(int brokerId, int leaderEpoch, Description firstDescription) {}
