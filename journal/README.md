@@ -89,6 +89,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Prefetches were limited for each task, but not for the worker](unbudgeted-prefetches.md)
 
 </details>
+- [A backlog of one merchant, against 0.3.0](hot-merchant.md)
 
 ## Commits and the Kafka clients
 
@@ -135,6 +136,11 @@ Each file is one design decision or one bug: the problem, the options with their
 - [zstd input of level 20 to 22 halted a task without a temporary directory](zstd-window-without-native-code.md)
 
 </details>
+- [One slow or dead broker](slow-broker.md)
+- [Requests that grew with workers times brokers](probe-volume.md)
+- [A new client never reached a slow broker](timeouts-of-a-new-client.md)
+- [Lookups at a broker went one at a time](lookup-connections.md)
+- [The consumer group stayed behind a stopped application](final-group-offsets.md)
 
 ## Failover and placement
 
@@ -197,6 +203,14 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Three stalls without a fix](stalls-that-stay.md)
 
 </details>
+- [The stall of a kill and of the return, at 40,000 events/s a core](stall-at-full-rate.md)
+- [The round trips of an acquisition](acquisition-round-trips.md)
+- [A rolling restart that is faster than a restart](rolling-restart.md)
+- [Compiling a restart without profiling code](profiling-deferral.md)
+- [No task returned to a worker that missed a broker](hand-back-beside-a-slow-broker.md)
+- [A stop ended beside a transfer that advanced slowly](slow-chunk-ended-a-stop.md)
+- [Thousands of tasks returned 32 at a time](slow-return-of-many-tasks.md)
+- [False failovers on saturated cores](false-failovers-on-saturated-cores.md)
 
 ## The audit: losses in Kafka
 
@@ -257,6 +271,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [The upgrade moved the keys of a merged stream](upgrade-moves-merged-keys.md)
 
 </details>
+- [Three false halts of the search in shared outputs](false-halts-of-the-shared-search.md)
 
 ## Recovery commands
 
@@ -317,6 +332,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [`verify` passed a task whose added partition had lost records](unread-added-partitions.md)
 
 </details>
+- [A replay with another amount passed as exact](replay-with-another-amount.md)
+- [Repeating a failover's replay lost its order](repeated-replay-of-a-failover.md)
 
 ## Imports, backups and cut-overs
 
@@ -482,6 +499,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A restore applied the erasure of a withdrawn takeover](withdrawn-erasure.md)
 
 </details>
+- [Tasks adopted their files late in a region failover](deferred-adoption.md)
 
 ## Event time, stages and tables
 
@@ -570,6 +588,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A skipped session silenced its key](skipped-session.md)
 
 </details>
+- [A table's reload deleted another processor's entries](reload-of-a-shared-store.md)
+- [Removing the stage of an unkeyed input moved its keys](stage-of-an-unkeyed-input.md)
 
 ## Queries
 
@@ -668,3 +688,4 @@ Each file is one design decision or one bug: the problem, the options with their
 - [What the fixes after 0.4.0 cost](cost-of-0.4.1.md)
 
 </details>
+- [The first load on new topics](first-load.md)

@@ -4,7 +4,7 @@
 
 ## Counts
 
-A proxy counted the requests of three workers with 12 tasks for 15 s ([scripts](../experiments/request-counts/README.md)). Three brokers hold all partitions. Each cell is one run: lookups / transactions. The transactions vary between runs with the coordinators' brokers.
+A proxy counted the requests of three workers with 12 tasks for 15 s. Three brokers hold all partitions. Each cell is one run: lookups / transactions. The transactions vary between runs with the coordinators' brokers.
 
 | Brokers | Delay of each response | Before (4116bb64) | Now |
 | --- | --- | --- | --- |
