@@ -42,4 +42,17 @@ The look for the same mistake elsewhere found a third case. One task still has t
 
 **Test.** `AddedOutputTest#resultsOfARolledBackTaskHaltNoOtherTask`.
 
+That fix was incomplete: its test failed after an unrelated change of the schedule, and then with 4 and 7 of 20 scheduler seeds on two builds. The control topic lists only a task's last four sessions. Those scenarios renew sessions often, so the ones from before the rollback had left the list. Four restarts have the same effect. The first guess, the limit below, was wrong: no changelog was truncated after the halt.
+
+**Second fix.** If candidates remain after that pass, the count resumes in each changelog where it stopped, and passes every checkpoint that omits their output. It does so only for outputs whose indexes are retained, so reaching a log start explains no result.
+
+| Option | Outcome |
+| --- | --- |
+| Always continue, without the list | Not built. After a broker's restart, a canary would read the whole changelogs of tasks that never had the output |
+| Continue if the task's list is full | Not built. Most lists are full, so it costs the same |
+
+**Test.** `AddedOutputTest#resultsOfARolledBackTasksUnlistedSessionHaltNoOtherTask` fails with 8 of 8 seeds without it, and 0 of 30 with it. The first test now fails with 0 of 40.
+
+**Cost.** While some tasks lack an output, a real loss in it halts the task only after their changelogs have been read. The task does not run meanwhile.
+
 **Limit.** The former version does not keep the indexes of an output that it does not know. If it has truncated them while the first task was down, that task still halts after an election. This was not reproduced.

@@ -23,9 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
@@ -42,6 +40,18 @@ final class SharedOrphanSearch {
     private record Key(TransactionId transaction, TopicPartition output) {}
 
     private record Candidate(long firstOffset, long uncountedRecordCount) {}
+
+    /** The progress of the backward read of one changelog. */
+    private static final class IndexCount {
+        /** All of the changelog's results in an output are counted from this offset on, except those of unlisted sessions before a rollback. */
+        final Map<TopicPartition, Long> countedOffsets = new HashMap<>();
+
+        /** Like {@link #countedOffsets}, without that exception if the output's indexes are retained. */
+        final Map<TopicPartition, Long> anchoredOffsets = new HashMap<>();
+
+        long position;
+        boolean hasEarlierInterval;
+    }
 
     private final OrphanScope scope;
     private final TaskHistory history;
@@ -107,7 +117,7 @@ final class SharedOrphanSearch {
                     .thenCompose(done -> outputs.hasNext() && candidates.size() < MAX_CANDIDATE_COUNT
                             ? completedFuture(true)
                             : removeForeignProducers(named)
-                                    .thenCompose(filtered -> readEach(changelogs, this::countIndexedRecords))
+                                    .thenCompose(filtered -> countIndexedRecords())
                                     .thenApply(counted -> outputs.hasNext() && candidates.isEmpty()));
         });
     }
@@ -176,61 +186,88 @@ final class SharedOrphanSearch {
                                 .removeIf(key -> !isSession && key.transaction().producerId() == id)));
     }
 
-    /** Reads {@code changelog} backwards, and keeps only the part between two checkpoints in memory. */
-    private CompletableFuture<Void> countIndexedRecords(TopicPartition changelog) {
-        return candidates.isEmpty()
-                ? completedFuture(null)
-                : reader.findEndOffset(changelog).thenApply(AtomicLong::new).thenCompose(position -> {
-                    Map<TopicPartition, Long> countedOffsets = new HashMap<>();
-                    return reader.repeatWhile(() -> countInterval(
-                            new TaskHistory(reader, changelog, history.changelogId, position.get()),
-                            position,
-                            countedOffsets));
-                });
+    /**
+     * Reads the changelogs backwards. A checkpoint that omits a topic does not bound the results that the task has written there
+     * before a rollback. The first pass continues past one only for the task's listed sessions, which spares the changelogs of
+     * tasks that never had the topic. That list is bounded, so a second pass resumes for the candidates that remain.
+     */
+    private CompletableFuture<Void> countIndexedRecords() {
+        Map<TopicPartition, IndexCount> counts = new HashMap<>();
+        return readEach(
+                        changelogs,
+                        changelog -> candidates.isEmpty()
+                                ? completedFuture(null)
+                                : reader.findEndOffset(changelog).thenCompose(end -> {
+                                    IndexCount count = new IndexCount();
+                                    count.position = end;
+                                    counts.put(changelog, count);
+                                    return reader.repeatWhile(
+                                            () -> countInterval(changelog, count, count.countedOffsets));
+                                }))
+                .thenCompose(done -> candidates.isEmpty()
+                        ? completedFuture(null)
+                        : readEach(
+                                changelogs,
+                                changelog -> resumeCount(changelog, Objects.requireNonNull(counts.get(changelog)))));
     }
 
-    /**
-     * Gives whether an earlier transaction can be a candidate. All of the changelog's results in an output are counted from its
-     * entry of {@code countedOffsets} on.
-     */
+    private CompletableFuture<Void> resumeCount(TopicPartition changelog, IndexCount count) {
+        return needsEarlierInterval(count, count.anchoredOffsets)
+                ? reader.repeatWhile(() -> countInterval(changelog, count, count.anchoredOffsets))
+                : completedFuture(null);
+    }
+
+    private boolean needsEarlierInterval(IndexCount count, Map<TopicPartition, Long> bounds) {
+        return count.hasEarlierInterval
+                && candidates.entrySet().stream().anyMatch(candidate -> precedesBound(candidate, bounds));
+    }
+
+    private static boolean precedesBound(Map.Entry<Key, Candidate> candidate, Map<TopicPartition, Long> bounds) {
+        return candidate.getValue().firstOffset()
+                < bounds.getOrDefault(candidate.getKey().output(), Long.MAX_VALUE);
+    }
+
+    /** Keeps only the part between two checkpoints in memory. Gives whether a candidate below {@code bounds} can precede it. */
     private CompletableFuture<Boolean> countInterval(
-            TaskHistory interval, AtomicLong position, Map<TopicPartition, Long> countedOffsets) {
-        Predicate<Map.Entry<Key, Candidate>> mayPrecede =
-                candidate -> candidate.getValue().firstOffset()
-                        < countedOffsets.getOrDefault(candidate.getKey().output(), Long.MAX_VALUE);
+            TopicPartition changelog, IndexCount count, Map<TopicPartition, Long> bounds) {
+        TaskHistory interval = new TaskHistory(reader, changelog, history.changelogId, count.position);
         return interval.findCheckpoint().thenCompose(checkpoint -> {
-            position.set(checkpoint
+            count.position = checkpoint
                     .map(AuditCheckpoint::position)
                     .or(interval::findOldCommitOffset)
-                    .orElse(0L));
-            return interval.readTransactions(position.get()).thenApply(transactions -> {
+                    .orElse(0L);
+            count.hasEarlierInterval = checkpoint.isPresent();
+            return interval.readTransactions(count.position).thenApply(transactions -> {
                 transactions.forEach(this::countRecords);
-                if (interval.batches.hasGapAfter(position.get())) {
+                if (interval.batches.hasGapAfter(count.position)) {
                     candidates
                             .entrySet()
-                            .removeIf(mayPrecede.and(candidate -> unretainedOutputs.contains(
-                                    candidate.getKey().output())));
+                            .removeIf(candidate -> precedesBound(candidate, bounds)
+                                    && unretainedOutputs.contains(
+                                            candidate.getKey().output()));
                 }
-                checkpoint.ifPresent(found -> lowerCountedOffsets(interval.changelog, found, countedOffsets));
-                return checkpoint.isPresent() && candidates.entrySet().stream().anyMatch(mayPrecede);
+                checkpoint.ifPresent(found -> lowerCountedOffsets(changelog, found, count));
+                return needsEarlierInterval(count, bounds);
             });
         });
     }
 
-    /** A checkpoint that omits a topic does not bound the results that the task has written there before a rollback. */
-    private void lowerCountedOffsets(
-            TopicPartition changelog, AuditCheckpoint checkpoint, Map<TopicPartition, Long> countedOffsets) {
+    private void lowerCountedOffsets(TopicPartition changelog, AuditCheckpoint checkpoint, IndexCount count) {
         List<Long> producerIds = scope.listProducerIds(changelog);
         Set<TopicPartition> sessionOutputs = candidates.keySet().stream()
                 .filter(key -> producerIds.contains(key.transaction().producerId()))
                 .map(Key::output)
-                .filter(output -> !producerIdsByUnboundedOutput.containsKey(output))
                 .collect(Collectors.toSet());
         for (TopicPartition output : ranges.keySet()) {
-            if (!sessionOutputs.contains(output) || !checkpoint.omitsTopic(output.topic())) {
-                Anchor anchor = checkpoint.findAnchor(output);
-                countedOffsets.merge(
-                        output, anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark(), Math::min);
+            Anchor anchor = checkpoint.findAnchor(output);
+            long offset = anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark();
+            boolean isBound =
+                    !checkpoint.omitsTopic(output.topic()) || producerIdsByUnboundedOutput.containsKey(output);
+            if (isBound || !sessionOutputs.contains(output)) {
+                count.countedOffsets.merge(output, offset, Math::min);
+            }
+            if (isBound || unretainedOutputs.contains(output)) {
+                count.anchoredOffsets.merge(output, offset, Math::min);
             }
         }
     }

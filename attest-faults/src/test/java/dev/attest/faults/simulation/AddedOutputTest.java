@@ -135,6 +135,38 @@ class AddedOutputTest {
         assertThat(run.getFleet().countCopies(0, PhaseName.RUNNING)).isOne();
     }
 
+    /** The control topic lists a task's last four sessions, so it no longer has those of task 1 from before the rollback. */
+    @Test
+    void resultsOfARolledBackTasksUnlistedSessionHaltNoOtherTask() {
+        run.setApplication(createVersion2());
+        run.getFleet().crashAll(false);
+        runLoad(30);
+        ControlWriter writer = new ControlWriter(
+                run.environment.cluster().connect(), run.environment.getTopics().getControl());
+        ControlRecord.Halt halt = new ControlRecord.Halt(0, "a worker's finding");
+        var unused = writer.append(halt);
+        runLoad(10);
+        run.setApplication(createVersion1());
+        for (int restart = 0; restart < 5; restart++) {
+            restartWorkers();
+        }
+        run.setApplication(createVersion2());
+        restartWorkers();
+
+        listChangelogs().get(0).electLeader();
+        var unusedTombstone = writer.appendTombstone(halt);
+        runLoad(30);
+
+        assertThat(run.environment.readHalts()).isEmpty();
+        assertThat(run.getFleet().countCopies(0, PhaseName.RUNNING)).isOne();
+    }
+
+    private void restartWorkers() {
+        run.getFleet().crashAll(false);
+        run.waitUntil("task 1 runs", () -> run.getFleet().countCopies(1, PhaseName.RUNNING) == 1);
+        runLoad(5);
+    }
+
     /** No disk and no group offset shows the commits of the second deployment, whose results are only in the added output. */
     @Test
     void lostCommitsInAnOutputThatIsAddedAgainHaltTheTask() {
