@@ -2,6 +2,25 @@
 
 **Problem.** A `kill -9` stalled for 0.55 to 0.97 s, and the worker's return for 0.76 to 0.9 s. The limit is 0.15 s, and the target 0.3 s for each. Nobody had traced that time.
 
+## Result
+
+**Both targets are missed.** The median kill fell from 0.53 to 0.39 s, and the median return from 0.72 to 0.47 s. The ranges overlap, and one return took 2.3 s. That run's logs were not kept, so its cause is unknown.
+
+0.4.0 (2b0848c3) and 79e38adb alternated on an idle 32-core AMD EPYC, with the [earlier set-up](cost-of-0.4.1.md#kills-at-400000-eventss): ten one-core workers and 400,000 events/s. 79e38adb also has the shorter acquisition. No run was discarded, and all 339 million results were right.
+
+| Run | Build | Kills, ms | Returns, ms | p50; p99, ms | Workers' cores | Brokers' cores | R, ms | Steal, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.4.0 | 631, 766 | 780, 636 | 96; 209 | 4.4 | 8.1 | 3.5 | 5 |
+| 1 | 79e38adb | 380, 475 | 405, 521 | 88; 159 | 3.5 | 6.6 | 3.0 | 3 |
+| 2 | 0.4.0 | 515, 543 | 735, 695 | 90; 173 | 3.7 | 6.5 | 3.3 | 6 |
+| 2 | 79e38adb | 276, 184 | 369, 415 | 87; 151 | 3.4 | 5.9 | 2.7 | 1 |
+| 3 | 0.4.0 | 474, 195 | 515, 1,080 | 85; 152 | 3.3 | 5.9 | 2.9 | 1 |
+| 3 | 79e38adb | 446, 395 | 561, **2,341** | 86; 162 | 3.4 | 6.4 | 2.9 | 6 |
+| Median | 0.4.0 | 529 | 715 | 90; 173 | 3.7 | 6.5 | 3.3 | 5 |
+| Median | 79e38adb | 388 | 468 | 87; 159 | 3.4 | 6.4 | 2.9 | 3 |
+
+The [suspected cost](cost-of-0.4.1.md#conclusions) of 4.3 cores against 3.9 is absent here. 0.4.0 alone took 3.3 to 4.4, so it was probably the host's. The build that showed it was not run again.
+
 ## Method of the traces
 
 Four one-core workers had 52 tasks, standbys and 160,000 events/s of 3.6 million merchants with exponent 0.8. Three brokers, the load and the checker shared six cores of a busy machine, and R was 2.4 to 4.6 ms. Every 40 s a worker was killed, and it restarted after 12 s. A stall is the longest wait of any task in those 12 s, or in the 28 s after them. A successor gets up to six tasks here, against about three with ten workers.
@@ -41,14 +60,26 @@ One run has three or four kills, and equal builds differ by up to 1.8 times. So 
 | Build | Kills, ms | Returns, ms |
 | --- | --- | --- |
 | Before | 1,337, 576, 867 | 570, 509, 806 |
-| The inlining limits, and no separate cores for the brokers | 450, 640, 569 | 508, 424, 1,054 |
+| The inlining limits | 450, 640, 569 | 508, 424, 1,054 |
 | The first five rows | 400, 246, 420, 522 | 390, 493, 632, 648 |
 | The first nine, and an acquisition with fewer round trips | 311, 401, 352, 319 | 240, 409, 394, 250 |
 | All, while R was 4.6 ms instead of 2.4 | 649, 460, 634, 570 | 350, 429, 295, 306 |
 
 In the last run the running tasks of a young successor waited longest, and its jobs were not paused. Its credit was probably exhausted, so jobs now keep a third of the time instead of half.
 
-**Cost.** A backlog from a new JVM took 11.1 and 7.2 µs for an event with the new options, and 11.4 and 8.5 without, side by side. Long backlogs were not compared. A busy owner's first audit comes up to 24 s later, unless a write shows an election. A successor's running tasks wait for the arriving ones.
+**Those runs overstate the gain.** They did not alternate, and the machine's other load fell meanwhile. Alternating runs without the JVM's logs came later, with R at 1.9 to 2.7 ms. They show no clear gain:
+
+| Build, in this order | Kills, ms | Returns, ms | p99, ms |
+| --- | --- | --- | --- |
+| Before | 437, 364, 399, 343 | 392, 233, 509, 545 | 152 |
+| 79e38adb | 243, 437, 370, 273 | 254, 324, 259, 334 | 135 |
+| The same without its JVM options | 388, 266, 387, 376 | 255, 256, 444, 313 | 158 |
+| Before | 428, 242, 332, 391 | 252, 217, 335, 189 | 162 |
+| 79e38adb | 374, 252, 326, 661 | 195, 348, 477, 414 | 146 |
+
+So the changes seem to matter only where a core is slow enough to saturate.
+
+**Cost.** A backlog from a new JVM took 11.1 and 7.2 µs for an event with the new options, and 11.4 and 8.5 without, side by side. That comparison missed a cost: another found 8 to 13%, because six byte helpers were no longer inlined. The launcher now forces those. The arriving tasks' priority also delayed replays after a restart, and now yields to them. Both corrections came after 79e38adb. A busy owner's first audit comes up to 24 s later, unless a write shows an election. A successor's running tasks wait for the arriving ones.
 
 ## What failed
 
@@ -66,5 +97,5 @@ A [priority for new owners](failover-timeline.md#changes) had failed before. Tha
 - **The victim's uncommitted input** is up to 130 ms old, and the kernel takes 30 ms. That leaves 140 ms of the target for the report, the acquisition and the first commit.
 - **The compilers of a young successor** still take 30 to 110 of the first 350 ms. A reversible `nice` for that time needs `CAP_SYS_NICE` or `RLIMIT_NICE`, which containers lack by default. Not built.
 - **A successor that also becomes the coordinator** loads about 150 classes, for 25 ms.
-- **Detection took 217 ms in one kill of 20.** The cause was not traced. A thread in `fsync` would keep a killed process's sockets open.
+- **Detection took 217 ms in one kill.** The cause was not traced. A thread in `fsync` would keep a killed process's sockets open.
 - **G1's marking cycle** takes 65 ms, and its remark pauses for 20 to 35 ms. That gave waits of 0.4 s without any move, which count as a return's stall.
