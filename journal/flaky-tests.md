@@ -27,3 +27,13 @@ Seeds 117 and 519 of 600 reported missing late records, also on earlier builds. 
 ## A range that began at a marker
 
 `StateCoverageTest#abortedResultsOfAFormerInputArePrintedAsMissing` expected the printed range to begin at its own payment. After a change of the schedule, the random input before it ended with an offset that had no committed record. The input is recreated in that test, so the command cannot know that, and rightly began one offset earlier. The test now processes a payment of its own first; its assertion is unchanged.
+
+## A transition that one seed in a thousand reaches
+
+`SimulationTest` requires every phase transition, and once no seed of its 1,500 took a standby back to `RESTORING`. No product change had removed it: 1 of the first 900 seeds reaches it, both before and after the work on scale. At that rate about one schedule in five fails the test, and most run extra batches. The standby has to lose its position, but the owner defers truncations for every standby that answers.
+
+The test now also counts a directed run under the same invariants, in which the standby neither fetches nor answers until the truncation has passed it. That reaches the transition with 40 of 40 seeds. No expectation or seed was removed. The next rarest expected cases, I/O errors in an append and in a sync, have 25 and 28 of 900 seeds, so the first batch nearly always suffices.
+
+## A false halt that depended on the schedule
+
+`AddedOutputTest#resultsOfARolledBackTaskHaltNoOtherTask` was right, and [the product was wrong](false-halts-of-the-shared-search.md#during-a-rollback). The test is unchanged.
