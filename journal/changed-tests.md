@@ -217,3 +217,28 @@ A model reviewer who wrote none of the changes read every test, oracle and mutat
 | The mutations | Each removes the same rule. Those that were rewritten were run, and are caught: `change-closed-window`, `erasure-repeat`, `erasure-replay`, `import-confirmation`, `leader-confirmation`, `lost-takeover`, `mirror-writers`, `stage-orphans`, `start-lookback`, `time-floor-end-offset` |
 
 The reviewer also removed 20 fixes whose tests nobody had seen fail. The tests of 18 failed. No test noticed that `attest get` answered during a restore again, or that a changed job got no snapshot; `ExportSourceIT` and `SnapshotAfterChangeTest` now do.
+
+## The work on scale
+
+A model reviewer who wrote none of the changes read every test, oracle and mutation that changed from 4789f19e to e0883486.
+
+| Change | Verdict |
+| --- | --- |
+| `TableDowntimeTest`'s reload expected a printed loss instead of the other processor's entry | Looser, and no fix: a processor may write to that store, and no command ends the halt and keeps its entries. Restored as a known bug, beside the test of the printed loss |
+| `build` refuses a `merge` whose topic gets its `to` later | It breaks a documented program, also with murmur2. Kept: the job cannot know its producers' hash, any other gives wrong results without a halt, and the refusal precedes the start and names the remedy. The changelog has the upgrade step, and the manual now has the rule |
+| `ModelCluster` lets a stopping worker get a task, and revokes a degraded worker's claims | A changed rule. That worker needs a caught-up copy and running tasks, and a healthy owner that runs the task must have stopped earlier. It also gets tasks whose owner still replays |
+| `StateCoverageTest` first processes a payment | As strict: it asserts the same exact range. The failing schedule was not replayed |
+| `PipelineWorkload` attributes a combiner's late records to their input's task | Stricter: the oracle had used the wrong task. Every output is still compared once |
+| `TransferTest`'s stopping owner is two tests | The old one has the same load and assertions |
+| `ModelWorker`, `UnreachableBrokerTest` | The same limits. The counter now includes failed probes, and a model worker exits at its timeout. The model supplies the brokers' statuses, so only tests on real brokers check those |
+| `IncompleteEvidenceTest`, `RegionFailoverTest`, `PlannerTest`, `UnreplicatedCoordinatorIT`, `SimulationTest` | Stricter, or further cases |
+| `ResultAttributionTest`, `RestoreSimulationTest`, `JobChangeLimitsTest`, `StateContextTest`, `WireFormatTest`, the tests of commits and checkpoints | As strict |
+| The mutations | Each removes the same rule. `isolation-probe`, `rotation-commit` and `sweep-through-buffer` were run, and are caught |
+
+The reviewer also read the product's changes, and found one defect: the fence's epoch lookup shared a connection with the marker repair, and could wait behind it. It now has its own; no test shows that delay. [Separate transactions](slow-broker.md) had been simulated only for payments on an intact log, so a scratch run added slow partitions to other scenarios. No seed failed:
+
+| Scenario | Seeds | With separate commits |
+| --- | --- | --- |
+| Stages and event time | 43 | 30 |
+| Damage to the transaction log, including tears | 171 | 78 |
+| Any damage | 123 | 53 |
