@@ -26,11 +26,22 @@ record FormerResults(long endOffset, String fingerprint, long endTimeMs) {
 
     private static final String TIME_ATTRIBUTE = "former-results-time";
     private static final String ATTRIBUTE = "former-results";
+    private static final String PARTITION_ATTRIBUTE_PREFIX = "former-results:";
     private static final String SKIPPED_ATTRIBUTE_PREFIX = "former-results-range:";
     private static final String FORMAT_VERSION = "1";
 
     static FormerResults fromProgress(InputProgress progress) {
-        String[] fields = progress.attributes().getOrDefault(ATTRIBUTE, "").split(";", 3);
+        return parseAttribute(progress, ATTRIBUTE);
+    }
+
+    /** Returns those of the input partition {@code name}, which only a task with several partitions records separately. */
+    static FormerResults fromProgress(InputProgress progress, String name) {
+        String attribute = PARTITION_ATTRIBUTE_PREFIX + name;
+        return parseAttribute(progress, progress.attributes().containsKey(attribute) ? attribute : ATTRIBUTE);
+    }
+
+    private static FormerResults parseAttribute(InputProgress progress, String attribute) {
+        String[] fields = progress.attributes().getOrDefault(attribute, "").split(";", 3);
         long endTimeMs = Long.parseLong(progress.attributes().getOrDefault(TIME_ATTRIBUTE, "0"));
         return fields[0].equals(FORMAT_VERSION)
                 ? new FormerResults(Long.parseLong(fields[1]), fields[2], endTimeMs)
@@ -41,12 +52,25 @@ record FormerResults(long endOffset, String fingerprint, long endTimeMs) {
     static InputProgress recordLastResult(InputProgress progress, @Nullable RecordSummary last, long endOffset) {
         SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
         String fingerprint = last == null ? fromProgress(progress).fingerprint() : computeFingerprint(last);
-        attributes.put(ATTRIBUTE, FORMAT_VERSION + ";" + endOffset + ";" + fingerprint);
+        attributes.put(ATTRIBUTE, formatValue(endOffset, fingerprint));
+        attributes.keySet().removeIf(attribute -> attribute.startsWith(PARTITION_ATTRIBUTE_PREFIX));
         if (last != null) {
             long endTimeMs = Math.max(progress.streamTimeMs(), last.id() == null ? 0 : last.timestampMs());
             attributes.put(TIME_ATTRIBUTE, Long.toString(endTimeMs));
         }
         return progress.withAttributes(attributes);
+    }
+
+    /** Follows {@link #recordLastResult}, with the last former result and the end offset of the input partition {@code name}. */
+    static InputProgress recordPartitionResult(
+            InputProgress progress, String name, RecordSummary last, long endOffset) {
+        SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        attributes.put(PARTITION_ATTRIBUTE_PREFIX + name, formatValue(endOffset, computeFingerprint(last)));
+        return progress.withAttributes(attributes);
+    }
+
+    private static String formatValue(long endOffset, String fingerprint) {
+        return FORMAT_VERSION + ";" + endOffset + ";" + fingerprint;
     }
 
     /** Returns {@code progress} with {@code range} as the last offsets of the input {@code name} whose results are former ones. */

@@ -351,8 +351,37 @@ final class MirroredTask {
         RecordSummary lastResult = new SummaryReader(log, output, record -> TaskResults.parseResult(format, record))
                 .openTail(results.importedRange().end())
                 .findRecord(0);
-        return FormerResults.recordLastResult(
+        progress = FormerResults.recordLastResult(
                 new SkippedInput(skipped).replaceField(progress), lastResult, results.replayEndOffset());
+        return inputRanges.size() == 1
+                ? progress
+                : recordPartitionResults(
+                        log, format, output, results.importedRange().end(), progress);
+    }
+
+    /** Each input partition's last result names an offset of the other cluster until the task has written a later one. */
+    private InputProgress recordPartitionResults(
+            DamagedLog log, ResultFormat format, TopicPartition output, long outputEndOffset, InputProgress located) {
+        InputProgress progress = located;
+        long logStartOffset = InputProbe.getOffsets(log, output).start();
+        for (var range : inputRanges.entrySet()) {
+            String name = log.getName(range.getKey());
+            boolean hasEarlierResults =
+                    FormerPositions.getOffset(snapshot.getCommit().progress(), name) > 0;
+            RecordSummary last = new SummaryReader(
+                            log,
+                            output,
+                            new OffsetRange(hasEarlierResults ? logStartOffset : outputStartOffset, outputEndOffset),
+                            record -> TaskResults.parseResult(
+                                    format, record, range.getKey().partition()))
+                    .openTail(outputEndOffset)
+                    .findRecord(0);
+            if (last != null) {
+                progress = FormerResults.recordPartitionResult(
+                        progress, name, last, range.getValue().start());
+            }
+        }
+        return progress;
     }
 
     /** Returns the offset after the last import, or 0. */

@@ -123,7 +123,7 @@ record TaskResults(
                                                 record -> parseResult(format, record, input.partition()))
                                         .openTail(Long.MAX_VALUE),
                         taskResults,
-                        FormerResults.fromProgress(progress),
+                        FormerResults.fromProgress(progress, InputNames.formatName(input, partition)),
                         hasExpiredResults))
                 .toList();
         List<TaskResults> known = all.stream()
@@ -155,7 +155,7 @@ record TaskResults(
     }
 
     /** Returns null unless {@code record} is a result for {@code inputPartition}. */
-    private static @Nullable RecordSummary parseResult(
+    static @Nullable RecordSummary parseResult(
             ResultFormat format, ConsumerRecord<byte[], byte[]> record, int inputPartition) {
         RecordSummary result = parseResult(format, record);
         return result != null && result.inputPartition() == inputPartition ? result : null;

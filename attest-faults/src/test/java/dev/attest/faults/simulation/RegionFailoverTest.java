@@ -417,6 +417,29 @@ class RegionFailoverTest extends RegionTestBase {
         restoreTargetInPlace();
     }
 
+    /** The last result of each input partition names an offset of the source, whose aborted records the mirror lacks. */
+    @Test
+    void grownInputIsRestoredInPlaceBeforeItsFirstResultAfterAFailover() {
+        run = new FailoverRun(/* seed= */ 7, 1, 1);
+        run.source.getCluster().addPartition(Region.INPUT);
+        run.runFor(40_000);
+        var aborted = run.source.getCluster().beginTransaction();
+        for (int partition = 0; partition < 2; partition++) {
+            aborted.append(new ProducerRecord<>(Region.INPUT, partition, new byte[0], new byte[0]));
+        }
+        aborted.abort();
+        run.sendPayments(run.source, 200);
+        takeSnapshot();
+        run.startTarget();
+        run.mirrorAll();
+        run.stopSource();
+        run.source = run.target;
+        restoreTasks();
+        takeSnapshot();
+
+        restoreTargetInPlace();
+    }
+
     @Test
     void grownInputFailsOver() {
         mirrorGrownInput();
