@@ -16,7 +16,28 @@ Version 0.4.0 tried to get that by writing -1 into `Tier3DelayOn` and `Tier3Dela
 | The WhiteBox API | Not run. It checks the ranges too, and needs a class on the boot class path |
 | **Writing flags that only choose a tier or an inlining** | Chosen. No specification covers it, so it changes nothing unless every flag is found with its type, and a property disables it |
 
-## Method
+## Checked runs with and without it
+
+The deferral stays only if three checked, alternating runs show a gain that exceeds the range of the runs without it. **That holds at 25,000 events/s, and not at 2,500,** so it stays.
+
+*With* is d4a01ecb, and *without* is that commit with the two calls removed from `PaymentsCommand`. They alternated on an idle virtual machine with 32 AMD EPYC cores and Java 17, starting without. Both rates ran at once, on cores 0-7 and 16-23. An untimed run had created each build's class archive. No run was discarded, and all 8.9 million results were right.
+
+```sh
+taskset -c CORES ./attest bench recovery --systems attest --brokers 1 --cores-per-worker 1 \
+  --live-ids 100000 --faults restart --injections 3 --time-limit-seconds 65 --rates RATE
+```
+
+| Stall of each restart, s | 2,500 events/s, without | With | 25,000 events/s, without | With |
+| --- | --- | --- | --- | --- |
+| Run 1 | 5.36, 4.29, 2.86 | 2.45, 2.43, 2.61 | 5.98, 5.10, 4.16 | 2.56, 3.42, 2.75 |
+| Run 2 | 3.20, 3.67, 3.26 | 2.15, 2.52, 2.85 | 4.53, 3.61, 4.42 | 3.01, 3.59, 2.42 |
+| Run 3 | 3.39, 3.16, 2.73 | 2.64, 3.61, 2.69 | 4.26, 3.89, 4.01 | 3.52, 2.76, 2.35 |
+| Median and range of the runs' medians | 3.26 (3.16 to 4.29) | 2.52 (2.45 to 2.69) | 4.42 (4.01 to 5.10) | 2.76 (2.75 to 3.01) |
+| Gain, against the range without | | 0.74, below 1.13 | | **1.66, above 1.09** |
+
+At 25,000 events/s, all nine restarts with the deferral were shorter than all nine without. At 2,500, every run's median was lower with it, but the first run without it was slow and widens the range. The ranges are those of the runs' medians; single restarts without it span 2.6 and 2.4 s, which exceeds both gains. The state was small, and the cost at the deferral's end was not measured here.
+
+## Method of the other runs
 
 One worker on one core of a shared 32-core Xeon virtual machine, with Java 17: 13 tasks and 13 standbys of an application with 2,048 tasks, 170 million imported IDs (4.3 GB), 114,000 merchants and 2,500 events/s. A second worker with a fixed placement owned the other 13 active tasks, and wrote the control records of 158 absent workers. The measured one was killed, its files, jars and class archive were evicted from the page cache, and it was launched 2 s later. Variants alternated. All 14.4 million results of that application were checked and right. The series with little state were only timed.
 
