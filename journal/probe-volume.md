@@ -66,7 +66,7 @@ The owner of a partition was cut off from its leader six times, with both builds
 
 | Term | Size at 1,000 workers and 66 brokers | What stands in the way |
 | --- | --- | --- |
-| The audit asks every replica of `__transaction_state` for its leader epochs, at least twice in each round of 30 s | Computed: 4 or more lookups a second for each worker. That is under one for each transaction when healthy, but three at the overload's 1.5 transactions a second. It probably explains most of the 2.2 measured with 160 workers | Any broker can be a new coordinator. Counting only the partitions of the unaudited sessions needs a change of `models/decision.pml` |
+| The audit asks every replica of `__transaction_state` for its leader epochs, at least twice in each round of 30 s | Computed: 4 or more lookups a second for each worker. That is under one for each transaction when healthy, but three at the overload's 1.5 transactions a second. It probably explains most of the 2.2 measured with 160 workers | Any broker can be a new coordinator. Counting only the partitions of the unaudited sessions needs a change of `models/decision.pml`. `ElectionLookupIT` shows it as a known bug |
 | A `Metadata` response lists every broker | The commit client received 77 KB/s with 160 workers | It is the commit's epoch lookup |
 | Each worker reads the whole control topic | Two leader heartbeats a second, and about 10,000 records in a cold start | [Measured](control-traffic.md) at 1.7 KB/s for each worker, and left |
 

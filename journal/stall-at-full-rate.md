@@ -81,6 +81,23 @@ So the changes seem to matter only where a core is slow enough to saturate.
 
 **Cost.** A backlog from a new JVM took 11.1 and 7.2 µs for an event with the new options, and 11.4 and 8.5 without, side by side. That comparison missed a cost: another found 8 to 13%, because six byte helpers were no longer inlined. The launcher now forces those. The arriving tasks' priority also delayed replays after a restart, and now yields to them. Both corrections came after 79e38adb. A busy owner's first audit comes up to 24 s later, unless a write shows an election. A successor's running tasks wait for the arriving ones.
 
+## Tests
+
+The tests of the wiring came after the changes. Each test was seen to fail with each of these edits.
+
+| Test | Edits |
+| --- | --- |
+| `DelayedAuditTest` | No delay; a delay for every owner; a delay in every step; no round after a write that shows an election |
+| `JobPauseTest` | No pause; a pause that outlasts its step; a pause during a backlog; no limit; half of the time instead of a third |
+| `JobPacerTest` | No limit; half of the time; a credit of 2 s |
+| `CommitCycleTest` | No early commit; one during a backlog too; a pause that outlasts its acquisition |
+| `TaskSchedulerTest` | No priority; no limit on it; no steps between the other tasks |
+| `RestoreLimitsIT#workerWithoutARetiredInputOpensNoClientsForIt` | The monitor opens its clients first |
+
+With a skewed simulated clock, jobs paused for 91% of the time. That clock steps back after a step with work, which a real one cannot, so `JobPauseTest` removes the skew.
+
+No test covers the deferred fetches during an acquisition, `TaskLoop`'s report of arriving tasks to the scheduler, or the sizes of a dry run.
+
 ## What failed
 
 | Attempt | Result |

@@ -136,6 +136,21 @@ class CommitCycleTest {
     }
 
     @Test
+    void acquisitionIsUrgentUntilItEndsOrTimesOut() {
+        thread.isAcquiring = true;
+        thread.runSteps(1_000);
+        assertThat(cycle.computeUrgentMs()).isZero();
+        cycle.expectTask(0);
+        assertThat(cycle.computeUrgentMs()).isEqualTo(400);
+        cycle.markCaughtUp(0, thread);
+        assertThat(cycle.computeUrgentMs()).isZero();
+
+        cycle.expectTask(1);
+        thread.runSteps(400);
+        assertThat(cycle.computeUrgentMs()).isZero();
+    }
+
+    @Test
     void busyThreadReturnsToPeriodicFetchesUntilItsLoadFalls() {
         runUntilDeferred();
         thread.processingMs = 30;

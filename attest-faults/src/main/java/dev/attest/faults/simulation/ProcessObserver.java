@@ -5,6 +5,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Copy;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.store.JobPause;
 import dev.attest.store.TaskStore;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -30,6 +31,7 @@ final class ProcessObserver implements WorkerListener {
     private final Set<Long> claimNonces = new HashSet<>();
     private final Map<Integer, TaskStore> stores = new HashMap<>();
     private Runnable trigger = () -> {};
+    private JobPause jobPauseListener = durationMs -> {};
     private String wipeReason = "";
     private boolean hasHadDiskFault;
     private long leaderHeartbeatOffset = -1;
@@ -62,6 +64,18 @@ final class ProcessObserver implements WorkerListener {
     /** Runs {@code action} at each later phase transition, wipe, transfer and claim, where the narrow races are. */
     void setTrigger(Runnable action) {
         trigger = action;
+    }
+
+    /** Passes each request of a task thread to {@code listener}. The store's own pause has no effect in virtual time. */
+    void setJobPauseListener(JobPause listener) {
+        jobPauseListener = listener;
+    }
+
+    JobPause observeJobPause(JobPause pause) {
+        return durationMs -> {
+            pause.pauseJobs(durationMs);
+            jobPauseListener.pauseJobs(durationMs);
+        };
     }
 
     void setStore(int partition, TaskStore store) {

@@ -13,8 +13,8 @@ final class SkewedClock implements Clock {
     private static final List<Integer> EPOCH_OFFSETS_DAYS = List.of(0, 0, -60, 400);
 
     private final Scheduler scheduler;
-    private final long ratePercent;
-    private final double tickProbability;
+    private long ratePercent;
+    private double tickProbability;
     private long lastMs;
     private long monotonicOffsetMs;
     private long epochOffsetMs;
@@ -48,6 +48,12 @@ final class SkewedClock implements Clock {
     /** Returns the virtual time in which this clock advances by at least {@code durationMs}. */
     long convertToVirtualMs(long durationMs) {
         return (durationMs * 100 + ratePercent - 1) / ratePercent;
+    }
+
+    /** Gives the monotonic time the rate of virtual time, for a test that measures durations. Must precede the first read. */
+    void removeSkew() {
+        ratePercent = 100;
+        tickProbability = 0;
     }
 
     void advanceMonotonicTime(long durationMs) {

@@ -5,6 +5,7 @@ import dev.attest.faults.simulation.history.Event;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.Evidence;
+import dev.attest.store.JobPause;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
@@ -45,7 +46,7 @@ final class StoreObserver implements InvocationHandler {
                 Copy copy = process.getCopy(((TaskIdentity) arguments[0]).partition());
                 return createProxy(TaskStore.class, new StoreObserver(store, copy, process));
             }
-            return result;
+            return result instanceof JobPause pause ? process.observeJobPause(pause) : result;
         });
     }
 

@@ -41,6 +41,7 @@ final class MigratingApplication implements AutoCloseable {
     private final String inputTopic;
     private ChildProcess worker;
     private int startCount;
+    private String javaOptions = "";
 
     /** The input is that of the application {@code inputOwner}, which can be {@code name}. */
     MigratingApplication(LocalCluster cluster, Path directory, String name, String inputOwner, int partitionCount) {
@@ -59,6 +60,11 @@ final class MigratingApplication implements AutoCloseable {
         return job;
     }
 
+    /** Adds {@code options} to the JVM options of each later worker. */
+    void setJavaOptions(String options) {
+        javaOptions = options;
+    }
+
     void startWorker(String... options) {
         List<String> command = createCommand("payments", options);
         if (command.stream().noneMatch(option -> option.startsWith("--output="))) {
@@ -69,7 +75,9 @@ final class MigratingApplication implements AutoCloseable {
             command.add("--config=" + writeSharingConfig());
         }
         worker = cluster.startProcess(
-                job.getApplicationId() + "-" + startCount++, command, Map.of("JAVA_OPTS", "-XX:TieredStopAtLevel=1"));
+                job.getApplicationId() + "-" + startCount++,
+                command,
+                Map.of("JAVA_OPTS", "-XX:TieredStopAtLevel=1 " + javaOptions));
     }
 
     /** To save time, tests start a successor together with the original application, whose first start could refuse it. */

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.migration.ApplicationTasks;
+import dev.attest.migration.RetiredInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +37,27 @@ class RestoreLimitsIT {
     @BeforeAll
     static void startCluster() {
         cluster = MigratingApplication.startCluster(directory);
+    }
+
+    /** The JVM's log of loaded classes shows in which order the monitor has read the ledger and opened its clients. */
+    @Test
+    void workerWithoutARetiredInputOpensNoClientsForIt() {
+        try (var application = createApplication("unmoved", "unmoved")) {
+            application.setJavaOptions("-Xlog:class+load");
+            application.startWorker();
+            application.sendPayment(0, "m", "first", 100);
+            assertThat(application.readResults(1)).hasSize(1);
+
+            await().atMost(MigratingApplication.TIMEOUT).until(() -> hasLoadedClass(application, RetiredInput.class));
+
+            assertThat(hasLoadedClass(application, ApplicationTasks.class))
+                    .as("the monitor has read the changelog with a client of its own")
+                    .isFalse();
+        }
+    }
+
+    private static boolean hasLoadedClass(MigratingApplication application, Class<?> type) {
+        return application.readWorkerLog().contains(" " + type.getName() + " source:");
     }
 
     @Test

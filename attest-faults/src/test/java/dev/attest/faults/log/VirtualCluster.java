@@ -81,6 +81,8 @@ final class VirtualCluster implements AutoCloseable {
     volatile boolean isTransactionLogOffline;
     /** The leader of every partition of the transaction log in metadata responses. */
     volatile int transactionLeaderId = NO_BROKER;
+    /** Makes each partition's leader its only replica in metadata responses. */
+    volatile boolean hasSingleReplicas;
     /** A new topic that metadata responses report as unknown. */
     volatile String unknownTopic = "";
     /** The next response of each of these types has a wrong correlation ID. */

@@ -221,6 +221,11 @@ final class VirtualConnection {
                 topic.partitions()
                         .forEach(data -> data.setLeaderId(view.getLeader(data.partitionIndex()))
                                 .setLeaderEpoch(view.leaderEpoch()));
+                if (cluster.hasSingleReplicas) {
+                    topic.partitions()
+                            .forEach(data -> data.setReplicaNodes(List.of(data.leaderId()))
+                                    .setIsrNodes(List.of(data.leaderId())));
+                }
             }
         } else if (response instanceof DescribeClusterResponse described) {
             described.data().setControllerId(view.liveIds().get(0)).brokers().clear();
