@@ -1,7 +1,10 @@
 package dev.attest.migration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
+import dev.attest.payments.Payments;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,13 +43,14 @@ final class RestoreState {
 
     private static final String PARTITIONER_PREFIX = "partitioner/";
     private static final String REPLAY_END_PREFIX = "replay-end/";
+    private static final String ORIGIN_HASH_PREFIX = "#";
     private static final int MAX_LISTED_COUNT = 5;
 
     /**
      * One exported task.
      *
      * @param windowSeconds 0 if the backup does not state it
-     * @param origin equal for all tasks of one application, or empty if it is unknown
+     * @param origin its {@linkplain #hashOrigin hash} is equal for all tasks of one application. Empty if it is unknown
      * @param lacksMarker see {@link ExportNotes#lacksMarker}
      */
     record SourceTask(
@@ -90,12 +95,14 @@ final class RestoreState {
                 Objects.requireNonNullElse(position.content(), new TaskContent("", 0, 0, "", 0, "", 0, "", 0, ""));
         String origin =
                 position.content() == null ? position.topicId() : content.applicationId() + "/" + content.output();
+        String prefix = position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","
+                + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum() + ","
+                + content.importOffset() + "," + content.inputFingerprint() + "," + content.windowSeconds() + ",";
+        String suffix = content.notes().lacksMarker() ? ",true" : "";
+        boolean fitsProperty = (prefix + origin + suffix).getBytes(UTF_8).length <= Payments.MAX_ID_BYTES;
         addProperty(
                 TASK_PREFIX + position.computeChecksum(),
-                position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","
-                        + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum() + ","
-                        + content.importOffset() + "," + content.inputFingerprint() + "," + content.windowSeconds()
-                        + "," + origin + (content.notes().lacksMarker() ? ",true" : ""));
+                prefix + (fitsProperty ? origin : hashOrigin(origin)) + suffix);
         if (!content.notes().importTopicId().isEmpty()) {
             addProperty(
                     IMPORT_TOPIC_PREFIX + content.notes().importTopicId(),
@@ -104,6 +111,15 @@ final class RestoreState {
         if (!content.output().isEmpty()) {
             addSource(position.topicId(), content.output(), content.applicationId());
         }
+    }
+
+    /** Returns the short form of {@code origin}, or {@code origin} if it has that form. The tasks of one backup can have either. */
+    private static String hashOrigin(String origin) {
+        return origin.startsWith(ORIGIN_HASH_PREFIX)
+                ? origin
+                : ORIGIN_HASH_PREFIX
+                        + Long.toHexString(
+                                UUID.nameUUIDFromBytes(origin.getBytes(UTF_8)).getLeastSignificantBits());
     }
 
     /** Records an input and an {@linkplain TaskContent#output output} of the exported application. */
@@ -217,6 +233,7 @@ final class RestoreState {
                 || tasks.stream()
                                 .map(SourceTask::origin)
                                 .filter(origin -> !origin.isEmpty())
+                                .map(RestoreState::hashOrigin)
                                 .distinct()
                                 .count()
                         > 1) {
