@@ -80,6 +80,22 @@ All 243,909,367 results of the second run were right. Its longest steady wait wa
 
 **Tests.** `FastRollingRestartTest`, `PlannerTest`, `PlannerPropertyTest` and `UndetectedSlowWorkerTest`.
 
+## A crash loop prolonged a stuck stop
+
+**Found** by a model reviewer who read the change. A queued stop must outlast the 30 s timeout, so the first version restarted it whenever any worker joined or exited. One worker in a crash loop then kept a stop whose copies did not advance alive without a bound.
+
+**Fix.** `RollProgress` takes the disks that the placements name when the stop begins, and counts the first exit and the first start of each. A roll restarts each disk once, so all its events still count. A crash loop restarts the timeout at most twice.
+
+| Rejected | Why |
+| --- | --- |
+| Count only earlier stops and their returns | A stop reads heartbeats from its tenth second on, so it sees returns without their exits. It would also change the roll that was measured |
+| Count each disk once, whether placed or not | A loop with a new disk each time has no bound |
+| A fixed limit on the stop | The length of a healthy queue depends on the number of workers |
+
+**Cost.** In a roll that replaces the disks, only the exits and the new copies restart the timeout. As in 0.4.0, a crash-looping worker that advances a copy of the stopping worker's tasks in each life still restarts it.
+
+**Test.** `GracefulStopTest#crashLoopDoesNotProlongAStuckStop`, with the same disk or a new one, and with kills or announced exits. All four cases failed before. `FastRollingRestartTest` prints the same figures with and without the fix. The fix was not run on real processes.
+
 ## What stands in the way
 
 The two longest waits on the 160 machines:

@@ -98,7 +98,7 @@ public final class PlacementActor implements Actor, AutoCloseable {
     private final Election election;
     private @Nullable Observer observer;
     private boolean isAwaitingHandover;
-    private long stopStartMs = Long.MAX_VALUE;
+    private @Nullable RollProgress rollProgress;
     private long stopProgressMs = Long.MIN_VALUE;
     private volatile int unprotectedTaskCount = -1;
 
@@ -182,28 +182,26 @@ public final class PlacementActor implements Actor, AutoCloseable {
 
     /**
      * Returns when this worker, which is leaving, should exit although it has tasks. The timeout restarts while a copy that
-     * will replace one of its own advances, and whenever a worker exits or joins: see {@link StopOrder}.
+     * will replace one of its own advances, and with each step of a rolling restart: see {@link RollProgress}.
      */
     public long pollHandoverDeadlineMs() {
         long nowMs = context.clock().getMonotonicMs();
-        stopStartMs = Math.min(stopStartMs, nowMs);
+        if (rollProgress == null) {
+            rollProgress = new RollProgress(context.control(), context.taskCount(), nowMs);
+        }
+        long stopStartMs = rollProgress.getStopStartMs();
         stopProgressMs = Math.max(stopProgressMs, stopStartMs);
         // Most handovers end sooner, so workers that stop together do not all read heartbeats.
         if (nowMs - stopProgressMs >= StopProgress.HANDOVER_TIMEOUT_MS / 3) {
-            stopProgressMs = Math.max(stopProgressMs, Math.max(pollHandoverProgressMs(), findLastMemberChangeMs()));
+            stopProgressMs = Math.max(stopProgressMs, pollHandoverProgressMs());
+            if (observer != null) {
+                stopProgressMs =
+                        Math.max(stopProgressMs, rollProgress.pollProgressMs(observer.membership.getMembers()));
+            }
         }
         long deadlineMs = stopProgressMs + StopProgress.HANDOVER_TIMEOUT_MS;
         sender.setStopProgress(new StopProgress(nowMs - stopStartMs, deadlineMs - nowMs));
         return deadlineMs;
-    }
-
-    private long findLastMemberChangeMs() {
-        return Stream.ofNullable(observer)
-                .flatMap(current -> current.membership.getMembers().stream())
-                .filter(Member::hasHeartbeat)
-                .mapToLong(member -> Math.max(member.getStartMs(), member.getExitMs()))
-                .max()
-                .orElse(Long.MIN_VALUE);
     }
 
     /** Announces that the worker is gone. Completes when the announcement is appended or has failed. */
