@@ -443,6 +443,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [The check of a former input ended silently](retired-input-check-ended.md)
 
 </details>
+- [The import of a backup failed on a long property](long-task-property-of-a-backup.md)
 
 ## Snapshots, growth and deployment
 
@@ -500,6 +501,7 @@ Each file is one design decision or one bug: the problem, the options with their
 
 </details>
 - [Tasks adopted their files late in a region failover](deferred-adoption.md)
+- [A restore after a failover of a grown input was refused](former-results-of-a-grown-input.md)
 
 ## Event time, stages and tables
 
