@@ -2,6 +2,7 @@ package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -187,6 +188,37 @@ class UnreachableBrokerTest {
 
         assertThat(application.waitUntil(() -> application.getOwner(0) != victim))
                 .isBetween(10_000L, 15_000L);
+    }
+
+    @Test
+    void cutDuringAHandoverToAMemberOfTheSuccessionIsBrief() {
+        assertThat(measureHandoverDuringACut(1, /* isReceiverInSuccession= */ true))
+                .isLessThan(4_000);
+    }
+
+    @Test
+    @KnownBug("the stall of the task in ms")
+    void cutDuringAHandoverToAnOrdinaryWorkerIsBrief() {
+        assertThat(measureHandoverDuringACut(1, /* isReceiverInSuccession= */ false))
+                .as("the stall of the task in ms")
+                .isLessThan(4_000);
+    }
+
+    /** Returns the virtual milliseconds until the task of a stopping worker, which has lost its broker, runs on its standby. */
+    private static long measureHandoverDuringACut(int seed, boolean isReceiverInSuccession) {
+        ModelApplication application = startApplication(seed, 12, 1);
+        List<ModelWorker> succession = application.listSuccession();
+        int task = IntStream.range(0, application.taskCount)
+                .filter(partition -> application.getOwner(partition) != succession.get(0)
+                        && succession.stream().anyMatch(worker -> worker.isStandby(partition))
+                                == isReceiverInSuccession)
+                .findFirst()
+                .orElseThrow();
+        ModelWorker victim = application.getOwner(task);
+
+        cutOff(application, victim, application.getLeader(task));
+        victim.isLeaving = true;
+        return application.waitUntilReplaced(victim);
     }
 
     @Test
