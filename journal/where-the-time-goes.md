@@ -101,3 +101,15 @@ Only five workers had a disk that drops unsynced writes. In the power loss of al
 The workers' machines were 3% idle. For 1,478 transactions a second, the brokers still got 69,708 `ListOffsets` and 62,585 `Metadata` requests, and `attest-request` was each worker's second busiest thread. `BrokerProbe` logged 10,554 warnings. It asks every broker, so its cost probably grows with workers times brokers even with its backoff; that was not counted by sender. The next step is to ask only the brokers that a worker uses.
 
 **A wrong guess:** that the backoff had removed this load. It had been measured with three brokers.
+
+## With 5 GB a worker
+
+### Questions
+
+One machine holds neither 800 GB of state nor 66 brokers, and its R is a tenth of that between machines. So these need the full shape:
+
+1. With 5 GB a worker, how do 0.4.0 and this release compare on the same machines and state: the steady wait, a kill, a rolling restart and a power loss of all?
+2. Are the copies of a rolling restart what makes it slow, and are they gone?
+3. While one of 66 brokers is slow or dead, how long do tasks without a replica there wait, beside a plain transactional producer?
+4. How many R does an acquisition take, when R is tens of milliseconds?
+5. Do 1,000 workers become steady, now that their requests should not grow with the brokers?

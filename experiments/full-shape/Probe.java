@@ -11,6 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import javax.management.ObjectName;
 import javax.management.remote.JMXConnectorFactory;
@@ -18,21 +21,24 @@ import javax.management.remote.JMXServiceURL;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.LongDeserializer;
 import org.apache.kafka.common.serialization.LongSerializer;
+import sun.misc.Signal;
 
 /** The Kafka clients of {@code run_node.py}. Each prints lines that begin with a record type and an epoch time in ms. */
 public final class Probe {
-    private static final int PARTITION_COUNT = 2048;
-    private static final int PROBE_PARTITION_COUNT = 48;
+    private static final int PARTITION_COUNT = Integer.getInteger("partition.count", 2048);
     private static final long WINDOW_MS = 5_000;
 
     public static void main(String[] arguments) throws Exception {
@@ -40,6 +46,7 @@ public final class Probe {
         switch (arguments[0]) {
             case "create" -> createTopics(target, Integer.parseInt(arguments[2]));
             case "trim-imports" -> trimImports(target, arguments[2]);
+            case "replicas" -> printReplicas(target);
             case "plain" -> measurePlainClients(target);
             case "broker" -> printRequestTimes(target);
             case "check" -> checkResults(
@@ -58,8 +65,11 @@ public final class Probe {
             }
             int brokerCount = admin.describeCluster().nodes().get().size();
             int size = groupSize == 0 ? brokerCount : groupSize;
+            if (groupSize > 0) {
+                createTransactionLog(admin, brokerCount, groupSize);
+            }
             for (String name : List.of("payments", "probe")) {
-                int count = name.equals("probe") ? PROBE_PARTITION_COUNT : PARTITION_COUNT;
+                int count = name.equals("probe") ? brokerCount : PARTITION_COUNT;
                 Map<Integer, List<Integer>> replicas = new HashMap<>();
                 for (int partition = 0; partition < count; partition++) {
                     int leader = partition % brokerCount;
@@ -72,68 +82,88 @@ public final class Probe {
                 ClusterAdmin.waitForLeaders(admin, name, count);
             }
             ClusterAdmin.createAlignedTopic(admin, "merchant-totals", "payments");
-            if (groupSize > 0) {
-                limitRetention(admin);
-            }
         }
     }
 
-    /** Leaves most of the brokers' disks to the changelog. */
-    private static void limitRetention(Admin admin) throws Exception {
-        List<AlterConfigOp> changes = new ArrayList<>();
-        Map.of("retention.ms", "300000", "segment.ms", "300000", "segment.jitter.ms", "200000")
-                .forEach((name, value) -> changes.add(new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET)));
-        for (String topic : List.of("payments", "merchant-totals")) {
-            admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), changes)).all().get();
+    /** Keeps consecutive partitions in one group of brokers. The brokers' setting must be twice {@code brokerCount} partitions. */
+    private static void createTransactionLog(Admin admin, int brokerCount, int groupSize) throws Exception {
+        String name = "__transaction_state";
+        if (admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get().contains(name)) {
+            return;
         }
+        Map<Integer, List<Integer>> replicas = new HashMap<>();
+        for (int partition = 0; partition < 2 * brokerCount; partition++) {
+            int first = partition / (2 * groupSize) * groupSize;
+            int leader = partition % groupSize;
+            replicas.put(partition, IntStream.range(0, 3).mapToObj(step -> first + (leader + step) % groupSize).toList());
+        }
+        var settings = Map.of("cleanup.policy", "compact", "compression.type", "uncompressed", "min.insync.replicas", "2");
+        admin.createTopics(List.of(new NewTopic(name, replicas).configs(settings))).all().get();
     }
 
     /** Deletes the import records that the workers have committed, so that the brokers' disks hold the changelog. */
     private static void trimImports(String server, String applicationId) throws Exception {
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", server))) {
+            // Kafka never deletes a partition's last segment for its start offset.
+            var change = new AlterConfigOp(new ConfigEntry("segment.bytes", "" + (16 << 20)), AlterConfigOp.OpType.SET);
+            var topic = new ConfigResource(ConfigResource.Type.TOPIC, applicationId + "-import");
+            admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all().get();
             while (true) {
                 Thread.sleep(10_000);
-                Map<TopicPartition, RecordsToDelete> deletions = new HashMap<>();
-                Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
-                admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata().get().forEach((partition, offset) -> {
-                    if (partition.topic().endsWith("-import")) {
-                        deletions.put(partition, RecordsToDelete.beforeOffset(offset.offset()));
-                        ends.put(partition, OffsetSpec.latest());
-                    }
-                });
-                admin.deleteRecords(deletions);
-                long applied = deletions.values().stream().mapToLong(RecordsToDelete::beforeOffset).sum();
-                long sent = admin.listOffsets(ends).all().get().values().stream().mapToLong(end -> end.offset()).sum();
-                System.out.println("IMPORT " + System.currentTimeMillis() + " " + applied + " " + sent);
+                try {
+                    deleteAppliedImports(admin, applicationId);
+                } catch (ExecutionException e) {
+                    System.out.println("FAILURE " + System.currentTimeMillis() + " " + e);
+                }
             }
         }
     }
 
-    /** Prints R, the time of one replicated append, and the time until a transaction of one record is visible. */
+    /** Prints the applied batches, the sent batches, and the largest backlog of a partition. */
+    private static void deleteAppliedImports(Admin admin, String applicationId) throws Exception {
+        Map<TopicPartition, RecordsToDelete> deletions = new HashMap<>();
+        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+        admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata().get().forEach((partition, offset) -> {
+            if (partition.topic().endsWith("-import")) {
+                deletions.put(partition, RecordsToDelete.beforeOffset(offset.offset()));
+                request.put(partition, OffsetSpec.latest());
+            }
+        });
+        admin.deleteRecords(deletions);
+        long applied = deletions.values().stream().mapToLong(RecordsToDelete::beforeOffset).sum();
+        var backlogs = admin.listOffsets(request).all().get().entrySet().stream()
+                .mapToLong(end -> end.getValue().offset() - deletions.get(end.getKey()).beforeOffset())
+                .summaryStatistics();
+        System.out.println("IMPORT " + System.currentTimeMillis() + " " + applied + " " + (applied + backlogs.getSum()) + " " + backlogs.getMax());
+    }
+
+    /** Prints each partition's leader, its number of in-sync replicas, and its replicas. */
+    private static void printReplicas(String server) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", server))) {
+            var names = admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
+            admin.describeTopics(names).allTopicNames().get().forEach((name, topic) -> topic.partitions().forEach(partition ->
+                    System.out.println("REPLICAS " + System.currentTimeMillis() + " " + name + " " + partition.partition() + " "
+                            + (partition.leader() == null ? -1 : partition.leader().id()) + " " + partition.isr().size() + " "
+                            + String.join(" ", partition.replicas().stream().map(Node::idString).toList()))));
+        }
+    }
+
+    /** Prints R, the time of one replicated append, and the time until a transaction of one record is visible, for each leader. */
     private static void measurePlainClients(String server) {
-        Map<String, Object> settings = Map.of("bootstrap.servers", server, "linger.ms", 0, "retry.backoff.ms", 10);
-        for (int index = 0; index < 12; index++) {
+        Map<String, Object> settings =
+                Map.of("bootstrap.servers", server, "linger.ms", 0, "retry.backoff.ms", 10, "request.timeout.ms", 3_000);
+        var appender = new KafkaProducer<>(settings, new LongSerializer(), new LongSerializer());
+        int partitionCount = appender.partitionsFor("probe").size();
+        for (int index = 0; index < partitionCount; index++) {
             int partition = index;
-            new Thread(() -> {
-                Map<String, Object> transactional = new HashMap<>(settings);
-                transactional.put("transactional.id", UUID.randomUUID().toString());
-                var producer = new KafkaProducer<>(transactional, new LongSerializer(), new LongSerializer());
-                producer.initTransactions();
-                while (true) {
-                    producer.beginTransaction();
-                    producer.send(new ProducerRecord<>("probe", partition, 1L, System.currentTimeMillis()));
-                    producer.commitTransaction();
-                    sleep(2_000);
-                }
-            }).start();
+            new Thread(() -> sendTransactions(settings, partition)).start();
         }
         new Thread(() -> {
-            var producer = new KafkaProducer<>(settings, new LongSerializer(), new LongSerializer());
             for (int index = 0; ; index++) {
                 long startMs = System.currentTimeMillis();
-                producer.send(new ProducerRecord<>("probe", index % PROBE_PARTITION_COUNT, 0L, 0L));
-                producer.flush();
-                System.out.println("R " + startMs + " " + (System.currentTimeMillis() - startMs));
+                int partition = index % partitionCount;
+                appender.send(new ProducerRecord<>("probe", partition, 0L, 0L), (metadata, error) ->
+                        System.out.println("R " + startMs + " " + (System.currentTimeMillis() - startMs) + " " + partition));
                 sleep(60);
             }
         }).start();
@@ -141,12 +171,31 @@ public final class Probe {
                 Map.of("bootstrap.servers", server, "isolation.level", "read_committed"),
                 new LongDeserializer(),
                 new LongDeserializer());
-        consumer.assign(IntStream.range(0, 12).mapToObj(index -> new TopicPartition("probe", index)).toList());
+        consumer.assign(IntStream.range(0, partitionCount).mapToObj(index -> new TopicPartition("probe", index)).toList());
         while (true) {
             for (var record : consumer.poll(Duration.ofSeconds(1))) {
                 if (record.key() == 1) {
-                    System.out.println("TXN " + record.value() + " " + (System.currentTimeMillis() - record.value()));
+                    System.out.println("TXN " + record.value() + " " + (System.currentTimeMillis() - record.value()) + " " + record.partition());
                 }
+            }
+        }
+    }
+
+    /** The ID is fixed, so that a new producer aborts the open transaction of an earlier run. */
+    private static void sendTransactions(Map<String, Object> settings, int partition) {
+        Map<String, Object> transactional = new HashMap<>(settings);
+        transactional.put("transactional.id", UUID.nameUUIDFromBytes(new byte[] {(byte) partition}).toString());
+        while (true) {
+            try (var producer = new KafkaProducer<>(transactional, new LongSerializer(), new LongSerializer())) {
+                producer.initTransactions();
+                while (true) {
+                    sleep(ThreadLocalRandom.current().nextLong(1_000, 3_000));
+                    producer.beginTransaction();
+                    producer.send(new ProducerRecord<>("probe", partition, 1L, System.currentTimeMillis()));
+                    producer.commitTransaction();
+                }
+            } catch (KafkaException e) {
+                System.out.println("FAILURE " + System.currentTimeMillis() + " " + e);
             }
         }
     }
@@ -175,20 +224,23 @@ public final class Probe {
         }
     }
 
-    /** Checks every result of one shard until SIGTERM. Prints the waits of each window once its inputs all have results. */
+    /** Checks every result of one shard and prints the waits of each window. SIGUSR1 requests a verdict on all input so far. */
     private static void checkResults(String server, int shard, int shardCount, long importedCount) {
         PaymentSource imported = new PaymentSource(Workload.DEFAULT.withSeed(1).withMerchants(9_000_000, 0.8));
         Checker checker = Checker.start(new CheckSettings(server, "payments", "merchant-totals")
+                .setReaderCount(2)
                 .setPartitionFilter(partition -> partition % shardCount == shard)
                 .setPreloadedIds((merchant, id) -> importedCount > 0 && imported.containsPayment(importedCount, merchant, id)));
         WaitRecorder waits = checker.startRecordingWaits(WaitRecorder.Origin.INPUT_VISIBLE);
         long firstMs = System.currentTimeMillis() / WINDOW_MS * WINDOW_MS;
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            System.out.println("REPORT 0 " + checker.checkAllInputs(Duration.ofSeconds(30)));
-            for (long startMs = firstMs; startMs < System.currentTimeMillis(); startMs += WINDOW_MS) {
-                printWindow(waits, startMs, shard, shardCount);
+        AtomicLong verdictMs = new AtomicLong(firstMs);
+        Signal.handle(new Signal("USR1"), signal -> {
+            var report = checker.checkAllInputs(Duration.ofSeconds(60));
+            for (; verdictMs.get() + WINDOW_MS < System.currentTimeMillis(); verdictMs.addAndGet(WINDOW_MS)) {
+                printWindow(waits, verdictMs.get(), shard, shardCount);
             }
-        }));
+            System.out.println("REPORT " + System.currentTimeMillis() + " " + report);
+        });
         // A later line replaces the earlier one of its window, so results that came late are counted in the end.
         for (long startMs = firstMs; ; startMs += WINDOW_MS) {
             sleep(startMs + 4 * WINDOW_MS - System.currentTimeMillis());

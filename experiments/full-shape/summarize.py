@@ -3,13 +3,13 @@
 import argparse
 import collections
 import datetime
+import functools
 import glob
 import json
 import re
 import statistics
 
 PERCENTILES = [10, 30, 50, 70, 90, 95, 98, 99, 99.5, 99.9, 100]
-PARTITION_COUNT = 2048
 PHASES = "WAIT_FOR_FETCH FETCH PROCESS WAIT_FOR_WRITER ENCODE ADD_PARTITIONS PRODUCE END_TRANSACTION MARKERS".split()
 
 
@@ -75,9 +75,17 @@ class Machine:
     def get_lines(self, start, end, pattern):
         return [(time, match) for time, line in self.lines if start <= time < end and (match := re.search(pattern, line))]
 
-    def get_acquisitions(self, start, end):
+    @functools.cached_property
+    def acquisitions(self):
         return [(time, int(match[1]), {name: int(value) for name, value in re.findall(r"(\w+)=(\d+)", match[2])})
-                for time, match in self.get_lines(start, end, r"Task (\d+) acquired; steps in ms: (.*)")]
+                for time, match in self.get_lines(-1e9, 1e9, r"Task (\d+) acquired; steps in ms: (.*)")]
+
+    def get_acquisitions(self, start, end):
+        return [row for row in self.acquisitions if start <= row[0] < end]
+
+    def count_new_copies(self, start, end):
+        samples = [sample for sample in self.samples if "copies" in sample]
+        return sum(len(set(last["copies"]) - set(first["copies"])) for first, last in zip(samples, samples[1:]) if start <= last["time"] < end)
 
 
 def get_wait_percentiles(start, end):
@@ -102,8 +110,42 @@ def get_longest_waits(start, end):
     return [max((waits.get(second, -1) for second in range(int(start), int(end))), default=-1) for waits in maxima]
 
 
-def get_plain_ms(kind, start, end):
-    return [value for time, value in plain[kind] if start <= time < end]
+def get_plain_ms(kind, start, end, partitions=None):
+    return [value for time, value, partition in plain[kind] if start <= time < end and (partitions is None or partition in partitions)]
+
+
+def print_broker_effect(broker_id, start, end):
+    """A value is one task's longest wait in one second, or the wait of one plain transaction."""
+    affected = {task for topic in ("payments", "merchant-totals") for task, ids in replicas[topic].items() if broker_id in ids}
+    owners = get_owners(start)
+    affected_workers = {owners.get(task) for task in affected}
+    neighbors = {task for task, owner in owners.items() if owner in affected_workers} - affected
+    unaffected = set(range(len(maxima))) - affected
+    print(f"  broker {broker_id}, {start}-{end} s; p50 / p90 / p99 / longest in ms:")
+    for label, tasks in (("with a replica there", affected), ("without", unaffected), ("without, on a worker of the first", neighbors)):
+        waits = [wait for task in tasks for second in range(start, end) if (wait := maxima[task].get(second, -1)) >= 0]
+        print(f"    {len(tasks)} tasks {label}: {format_spread(waits, 0, (50, 90, 99, 100))}")
+    probes = {partition for partition, ids in replicas["probe"].items() if broker_id in ids}
+    for label, partitions in (("with a replica there", probes), ("without", set(replicas["probe"]) - probes)):
+        waits = get_plain_ms("TXN", start, end, partitions)
+        print(f"    {len(waits)} plain transactions {label}: {format_spread(waits, 0, (50, 90, 99, 100))};",
+              f"R {format_spread(get_plain_ms('R', start, end, partitions), 0, (50, 99))}")
+
+
+def print_broker_fault(name, start, duration, broker_id):
+    print(f"{name.upper()} {start}-{start + duration} s: wait p50, p90, p99, p99.9 and events/s:", *get_wait_percentiles(start, start + duration))
+    print("  its replicas:", *(f"{topic} {count}" for topic, partitions in replicas.items() if (count := sum(broker_id in ids for ids in partitions.values()))))
+    for first, last in ((start - 15, start - 2), (start - 1, start + duration // 2), (start + duration // 2, start + duration)):
+        print_broker_effect(broker_id, first, last)
+    print_copies(start, start + duration)
+    print_requests(start, start + duration)
+
+
+def print_copies(start, end):
+    sizes = [int(match[1]) for worker in workers for _, match in worker.get_lines(start, end, r"received and verified (\d+) bytes")]
+    print(f"  {sum(len(worker.get_acquisitions(start, end)) for worker in workers)} acquisitions,",
+          f"{sum(worker.count_new_copies(start, end) for worker in workers)} new copies, {len(sizes)} transfers of {sum(sizes) / 1e9:.1f} GB,",
+          sum(len(worker.get_lines(start, end, "continues as")) for worker in workers), "rotations of producers")
 
 
 def print_shares(label, machines, get_interval):
@@ -132,6 +174,8 @@ def print_requests(start, end):
         for request, rows in series.items():
             for column in range(6 if len(rows) > 1 else 0):
                 totals[request][column] += (rows[-1][column + 1] - rows[0][column + 1]) / (rows[-1][0] - rows[0][0])
+    if totals["EndTxn"][0]:
+        print(f"  lookups for each transaction: {(totals['ListOffsets'][0] + totals['Metadata'][0]) / totals['EndTxn'][0]:.1f}")
     print("  requests/s of all brokers (mean ms: queue, local, remote, response queue, send):")
     for request, (count, *times) in sorted(totals.items(), key=lambda item: -item[1][0]):
         if count > 5 and request != "Fetch":
@@ -149,11 +193,17 @@ def print_steady(start, end):
           "; ".join(f"{phase.lower()} {format_spread(mean[phase] for mean in means.values() if phase in mean)}" for phase in PHASES))
     names = sorted({name for rate in rates.values() for name in rate if name.startswith(("kafka_req", "kafka_rec"))})
     print("  median worker per s:", ", ".join(f"{name[6:]} {statistics.median(rate.get(name, 0) for rate in rates.values()):.1f}" for name in names))
-    print("  acquisitions:", sum(len(worker.get_acquisitions(start, end)) for worker in workers))
+    print_copies(start, end)
+    print("  tasks' longest wait:", format_spread(get_longest_waits(start, end)))
+    sizes = [samples[-1]["metrics"].get("disk_bytes", 0) / 1e9 for worker in workers if (samples := worker.get_samples(start, end, "metrics"))]
+    print(f"  state of a worker, GB: mean {statistics.mean(sizes or [0]):.2f};", format_spread(sizes, 2, (0, 50, 90, 100)), "(0, 50, 90, 100%)")
     for label, machines in (("workers", workers), ("brokers", brokers)):
         print_shares(label, machines, lambda _: (start, end))
         print_threads(label, machines, start, end)
-    print("  brokers' idle % and loop_us:", *(f"{broker.get_shares(start, end).get('idle', 0):.0f}:{broker.loop_us:.0f}" for broker in brokers))
+    shares = {broker.index: broker.get_shares(start, end) for broker in brokers}
+    for name in ("stolen", "idle"):
+        print(f"  each broker's {name} %:", *(f"{share.get(name, 0):.0f}" for share in shares.values()))
+    print_broker_effect(max(shares, key=lambda index: shares[index].get("stolen", 0)), start, end)
     print_requests(start, end)
     owners = get_owners(end)
     typical = {worker: statistics.median(max(maxima[task].get(second, -1) for task in tasks) for second in range(start, end))
@@ -176,24 +226,35 @@ def print_acquisitions(start, end):
     names = list(rows[0]) if rows else []
     print(f"  {len(rows)} acquisitions, ms from their start:",
           "; ".join(f"{name} {format_spread(row[name] for row in rows if name in row)}" for name in names))
+    append_ms = max(1, get_percentile(get_plain_ms("R", start, end), 50))
+    print(f"  their last step in R of {append_ms} ms:", format_spread((max(row.values()) / append_ms for row in rows), 1))
 
 
 def print_single_faults(event, downtime_s):
     faults = sorted((record["time"], worker.index, worker) for worker in workers for record in worker.events if record["event"] == event)
-    stalls, others = [], []
+    stalls, others, returns = [], [], []
     for time, _, worker in faults:
         waits, owners = get_longest_waits(time - 1, time + downtime_s), get_owners(time)
         stalls.append(max((waits[task] for task, owner in owners.items() if owner is worker), default=-1))
         others.append(max(waits[task] for task, owner in owners.items() if owner is not worker))
+        waits = get_longest_waits(time + downtime_s, time + 7)
+        returns.append(max((waits[task] for task, owner in owners.items() if owner is worker), default=-1))
     if faults:
         print(f"{event.upper()}: stalls", *stalls, " other tasks", *others)
+        print("  the same tasks until the next fault:", *returns)
         print_acquisitions(faults[0][0], faults[-1][0] + downtime_s)
+        rows = [steps for time, _, _ in faults for worker in workers for end, _, steps in worker.get_acquisitions(time, time + downtime_s)
+                if end - max(steps.values()) / 1000 >= time]
+        print(f"  {len(rows)} of them while the worker was down, ms:", format_spread(max(row.values()) for row in rows))
+        print_copies(faults[0][0], faults[-1][0] + 7)
 
 
 def print_mass_fault(name, start, end):
     waits = get_longest_waits(start - 1, end)
     print(f"{name.upper()} {start}-{end} s: tasks' longest wait {format_spread(waits, 0, (50, 90, 99, 100))} (50, 90, 99, 100%)")
     print_acquisitions(start, end)
+    print_copies(start, end)
+    print("  the brokers' highest stolen %:", round(max(broker.get_shares(start, end).get("stolen", 0) for broker in brokers)))
     events = {worker: {record["event"]: record["time"] for record in worker.events if start <= record["time"] < end} for worker in workers}
     launches = {worker: times["start"] for worker, times in events.items() if "start" in times}
     print("  signal to exit, s:", format_spread((times["exit"] - times[name] for times in events.values() if name in times and "exit" in times), 1))
@@ -205,8 +266,15 @@ def print_mass_fault(name, start, end):
         print("  the restarted workers' tasks:", format_spread(waits[task] for task, owner in owners.items() if owner in launches))
         print("  longest wait in each 2 s:", *(max(get_longest_waits(time, time + 2)) for time in range(start - 2, end, 2)))
         print_shares("restarted workers in their first 10 s", launches, lambda worker: (launches[worker], launches[worker] + 10))
+        print_shares("all workers", workers, lambda _: (start, end))
+        for task in sorted(range(len(waits)), key=waits.__getitem__)[-5:]:
+            second = max(range(start - 1, end), key=lambda second: maxima[task].get(second, -1))
+            owner = get_owners(second + waits[task] / 1000)[task]
+            print(f"    task {task} waited {waits[task]} ms from {second} s, ended on w{owner.index} (launched {launches.get(owner, 0):.0f} s):",
+                  *(f"{name} {share:.0f}" for name, share in owner.get_shares(second, second + 2 + waits[task] / 1000).items()))
         return
     launch = min(launches.values())
+    print(f"  launch at {launch:.1f} s; the last worker's at {max(launches.values()):.1f} s")
     first_commits = {}
     for time, task, worker in sorted(((row[0], row[1], worker) for worker in workers for row in worker.get_acquisitions(launch, end)), key=lambda row: row[0]):
         first_commits.setdefault(task, (time - launch, worker))
@@ -215,6 +283,7 @@ def print_mass_fault(name, start, end):
     caught_up = [next((second for second in range(int(launch), end) if 0 <= waits.get(second, -1) < 1500), end) - launch for waits in maxima]
     print("  launch to caught up, s:", format_spread(caught_up, 1))
     times = [time for time in sorted(result_counts) if launch <= time < end]
+    print("  tasks with a wait above 1.5 s, every 5 s:", *(sum(waits.get(second, -1) >= 1500 for waits in maxima) for second in range(int(launch), end, 5)))
     print("  thousand results/s in each 5 s:", *((result_counts[time] - result_counts[time - 5]) // 5000 for time in times))
     for first, last in ((launch, launch + get_percentile([row[0] for row in first_commits.values()], 90)), (launch, launch + get_percentile(caught_up, 90))):
         print(f"  R {format_spread(get_plain_ms('R', first, last), 0, (50, 99))} in the first {last - first:.0f} s")
@@ -239,14 +308,14 @@ options = parser.parse_args()
 machines = sorted((Machine(path.removesuffix("/samples.jsonl")) for path in glob.glob(f"{options.directory}/*/samples.jsonl")),
                   key=lambda machine: machine.index)
 workers, brokers, checkers = ([machine for machine in machines if machine.role == role] for role in ("worker", "broker", "check"))
-windows, maxima, result_count = {}, [{} for _ in range(PARTITION_COUNT)], 0
+windows, maxima, result_count = {}, [{} for _ in range(checkers[0].header["partition_count"])], 0
 result_counts = collections.Counter()
 for checker in checkers:
     log = f"{checker.directory}/check.log"
     for time, *values in read_rows(log, "WAITS"):
         windows[checker.index, int(time) // 1000 - checker.start_time] = [int(value) for value in values]
     for time, *values in read_rows(log, "MAXIMA"):
-        for task, value in zip(range(checker.index, PARTITION_COUNT, checker.header["count"]), values):
+        for task, value in zip(range(checker.index, len(maxima), checker.header["count"]), values):
             maxima[task][int(time) // 1000 - checker.start_time] = int(value)
     for time, _, count, *_ in read_rows(log, "PROGRESS"):
         # A checker reports its progress 20 s after the start of the line's window.
@@ -256,21 +325,27 @@ for checker in checkers:
         result_count += int(report[0][2].replace(",", ""))
     else:
         print("NOT PASSED: shard", checker.index, *(report or read_rows(log, "PROGRESS"))[-1])
-plain = {kind: [(int(time) / 1000 - checkers[0].start_time, int(value)) for time, value in read_rows(f"{checkers[0].directory}/plain.log", kind)]
-         for kind in ("R", "TXN")}
+plain = {kind: [(int(time) / 1000 - checkers[0].start_time, int(value), int(partition))
+                for time, value, partition in read_rows(f"{checkers[0].directory}/plain.log", kind)] for kind in ("R", "TXN")}
+replicas = collections.defaultdict(dict)
+for _, topic, partition, _, _, *ids in read_rows(f"{checkers[0].directory}/replicas.log", "REPLICAS"):
+    replicas[topic][int(partition)] = set(map(int, ids))
 schedule = [step.split(":") for step in checkers[0].header["schedule"].split(",")]
 end_s = int(schedule[-1][1])
-print(f"{result_count:,} results correct in the shards that passed;", checkers[0].header["schedule"])
+print(f"{result_count:,} results correct since the checker's start, in the shards that passed;", checkers[0].header["schedule"])
 print("second:p50/p99/R", *(f"{second}:{waits[0]}/{waits[2]}/{get_percentile(get_plain_ms('R', second, second + 10), 50)}"
                             for second in range(0, end_s, 10) if (waits := get_wait_percentiles(second, second + 10)[0])))
 for interval in options.steady:
     print_steady(*map(int, interval.split("-")))
 print_single_faults("kill", 4)
 print_single_faults("pause", 3)
+schedule = [step for step in schedule if step[0] != "profile"]
 for step, following in zip(schedule, schedule[1:]):
+    if step[0] in ("slow-broker", "kill-broker"):
+        print_broker_fault(step[0], *map(int, step[1:4]))
     if step[0] in ("zone", "roll", "all", "outage"):
         print_mass_fault(step[0], int(step[1]), int(following[1]) - 2)
 warnings = collections.Counter(re.sub(r"[0-9a-f]{8}|\d+", "N", match[0])[:130]
                                for worker in workers for _, match in worker.get_lines(0, end_s, r"(WARN|ERROR) .*"))
-for text, count in warnings.most_common(10):
+for text, count in warnings.most_common(20):
     print(count, text)
