@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -31,6 +32,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionReplica;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.LongDeserializer;
 import org.apache.kafka.common.serialization.LongSerializer;
@@ -46,6 +48,9 @@ public final class Probe {
         switch (arguments[0]) {
             case "create" -> createTopics(target, Integer.parseInt(arguments[2]));
             case "trim-imports" -> trimImports(target, arguments[2]);
+            case "move-logs" -> moveLogs(target, arguments[2], arguments[3]);
+            case "set-config" -> setTopicConfig(target, arguments[2], arguments[3], arguments[4]);
+            case "free-space" -> printFreeSpace(target);
             case "replicas" -> printReplicas(target);
             case "plain" -> measurePlainClients(target);
             case "broker" -> printRequestTimes(target);
@@ -101,13 +106,45 @@ public final class Probe {
         admin.createTopics(List.of(new NewTopic(name, replicas).configs(settings))).all().get();
     }
 
+    /** For brokers with two log directories: gives the changelog one of them, and the input, output and import topics the other. */
+    private static void moveLogs(String server, String changelogDirectory, String otherDirectory) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", server))) {
+            Map<TopicPartitionReplica, String> directories = new HashMap<>();
+            admin.describeTopics(admin.listTopics().names().get()).allTopicNames().get().forEach((name, topic) -> {
+                if (topic.partitions().size() == PARTITION_COUNT) {
+                    topic.partitions().forEach(partition -> partition.replicas().forEach(node -> directories.put(
+                            new TopicPartitionReplica(name, partition.partition(), node.id()),
+                            name.endsWith("-changelog") ? changelogDirectory : otherDirectory)));
+                }
+            });
+            admin.alterReplicaLogDirs(directories).all().get();
+        }
+    }
+
+    /** Prints the least, the mean and the most free MB of each log directory. */
+    private static void printFreeSpace(String server) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", server))) {
+            var ids = admin.describeCluster().nodes().get().stream().map(Node::id).toList();
+            Map<String, LongSummaryStatistics> statistics = new HashMap<>();
+            admin.describeLogDirs(ids).allDescriptions().get().values().forEach(directories -> directories.forEach((path, directory) ->
+                    statistics.computeIfAbsent(path, absent -> new LongSummaryStatistics()).accept(directory.usableBytes().orElse(0) >> 20)));
+            statistics.forEach((path, free) -> System.out.println("FREE " + System.currentTimeMillis() + " " + path + " "
+                    + free.getMin() + " " + Math.round(free.getAverage()) + " " + free.getMax()));
+        }
+    }
+
+    private static void setTopicConfig(String server, String topic, String name, String value) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", server))) {
+            var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+            admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change))).all().get();
+        }
+    }
+
     /** Deletes the import records that the workers have committed, so that the brokers' disks hold the changelog. */
     private static void trimImports(String server, String applicationId) throws Exception {
+        // Kafka never deletes a partition's last segment for its start offset.
+        setTopicConfig(server, applicationId + "-import", "segment.bytes", "" + (8 << 20));
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", server))) {
-            // Kafka never deletes a partition's last segment for its start offset.
-            var change = new AlterConfigOp(new ConfigEntry("segment.bytes", "" + (16 << 20)), AlterConfigOp.OpType.SET);
-            var topic = new ConfigResource(ConfigResource.Type.TOPIC, applicationId + "-import");
-            admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all().get();
             while (true) {
                 Thread.sleep(10_000);
                 try {
