@@ -106,6 +106,8 @@ def sample_machine(get_process_id):
             if round(time.time()) % 10 == 0:
                 sample["threads"] = read_thread_times(process_id)
                 sample["free_bytes"] = shutil.disk_usage(options.state_directory).free
+                sample["socket_count"] = sum(int(count) for name in ("sockstat", "sockstat6") for path in glob.glob(f"/proc/net/{name}")
+                                             for count in re.findall(r"TCP6?: inuse (\d+)", read_file(path)))
                 start_s = time.thread_time()
                 sum(range(100_000))
                 sample["loop_us"] = round(1e6 * (time.thread_time() - start_s))

@@ -10,6 +10,7 @@ import re
 import statistics
 
 PERCENTILES = [10, 30, 50, 70, 90, 95, 98, 99, 99.5, 99.9, 100]
+COUNTED_LINES = ["continues as", "not answered this worker", "Refuting the report", "has been silent for", "is down", "Placing task"]
 PHASES = "WAIT_FOR_FETCH FETCH PROCESS WAIT_FOR_WRITER ENCODE ADD_PARTITIONS PRODUCE END_TRANSACTION MARKERS".split()
 
 
@@ -144,8 +145,8 @@ def print_broker_fault(name, start, duration, broker_id):
 def print_copies(start, end):
     sizes = [int(match[1]) for worker in workers for _, match in worker.get_lines(start, end, r"received and verified (\d+) bytes")]
     print(f"  {sum(len(worker.get_acquisitions(start, end)) for worker in workers)} acquisitions,",
-          f"{sum(worker.count_new_copies(start, end) for worker in workers)} new copies, {len(sizes)} transfers of {sum(sizes) / 1e9:.1f} GB,",
-          sum(len(worker.get_lines(start, end, "continues as")) for worker in workers), "rotations of producers")
+          f"{sum(worker.count_new_copies(start, end) for worker in workers)} new copies, {len(sizes)} transfers of {sum(sizes) / 1e9:.1f} GB; log lines:",
+          ", ".join(f"'{text}' {sum(len(worker.get_lines(start, end, text)) for worker in workers)}" for text in COUNTED_LINES))
 
 
 def print_shares(label, machines, get_interval):
@@ -203,6 +204,7 @@ def print_steady(start, end):
     shares = {broker.index: broker.get_shares(start, end) for broker in brokers}
     for name in ("stolen", "idle"):
         print(f"  each broker's {name} %:", *(f"{share.get(name, 0):.0f}" for share in shares.values()))
+    print("  a broker's sockets:", format_spread(sample["socket_count"] for broker in brokers for sample in broker.get_samples(start, end, "socket_count")))
     print_broker_effect(max(shares, key=lambda index: shares[index].get("stolen", 0)), start, end)
     print_requests(start, end)
     owners = get_owners(end)
@@ -222,7 +224,10 @@ def get_owners(time):
 
 
 def print_acquisitions(start, end):
-    rows = [steps for worker in workers for _, _, steps in worker.get_acquisitions(start, end)]
+    print_steps([steps for worker in workers for _, _, steps in worker.get_acquisitions(start, end)], start, end)
+
+
+def print_steps(rows, start, end):
     names = list(rows[0]) if rows else []
     print(f"  {len(rows)} acquisitions, ms from their start:",
           "; ".join(f"{name} {format_spread(row[name] for row in rows if name in row)}" for name in names))
@@ -230,8 +235,9 @@ def print_acquisitions(start, end):
     print(f"  their last step in R of {append_ms} ms:", format_spread((max(row.values()) / append_ms for row in rows), 1))
 
 
-def print_single_faults(event, downtime_s):
-    faults = sorted((record["time"], worker.index, worker) for worker in workers for record in worker.events if record["event"] == event)
+def print_single_faults(event, downtime_s, start, count):
+    faults = sorted((record["time"], worker.index, worker) for worker in workers for record in worker.events
+                    if record["event"] == event and start - 1 <= record["time"] < start + 7 * count)
     stalls, others, returns = [], [], []
     for time, _, worker in faults:
         waits, owners = get_longest_waits(time - 1, time + downtime_s), get_owners(time)
@@ -240,12 +246,10 @@ def print_single_faults(event, downtime_s):
         waits = get_longest_waits(time + downtime_s, time + 7)
         returns.append(max((waits[task] for task, owner in owners.items() if owner is worker), default=-1))
     if faults:
-        print(f"{event.upper()}: stalls", *stalls, " other tasks", *others)
+        print(f"{event.upper()} from {start} s: stalls", *stalls, " other tasks", *others)
         print("  the same tasks until the next fault:", *returns)
-        print_acquisitions(faults[0][0], faults[-1][0] + downtime_s)
-        rows = [steps for time, _, _ in faults for worker in workers for end, _, steps in worker.get_acquisitions(time, time + downtime_s)
-                if end - max(steps.values()) / 1000 >= time]
-        print(f"  {len(rows)} of them while the worker was down, ms:", format_spread(max(row.values()) for row in rows))
+        print_steps([steps for time, _, victim in faults if (owners := get_owners(time)) for worker in workers
+                     for _, task, steps in worker.get_acquisitions(time, time + downtime_s) if owners.get(task) is victim], start, start + 7 * count)
         print_copies(faults[0][0], faults[-1][0] + 7)
 
 
@@ -337,10 +341,10 @@ print("second:p50/p99/R", *(f"{second}:{waits[0]}/{waits[2]}/{get_percentile(get
                             for second in range(0, end_s, 10) if (waits := get_wait_percentiles(second, second + 10)[0])))
 for interval in options.steady:
     print_steady(*map(int, interval.split("-")))
-print_single_faults("kill", 4)
-print_single_faults("pause", 3)
 schedule = [step for step in schedule if step[0] != "profile"]
 for step, following in zip(schedule, schedule[1:]):
+    if step[0] in ("kills", "pauses"):
+        print_single_faults(step[0][:-1], 4 if step[0] == "kills" else 3, int(step[1]), int(step[2]))
     if step[0] in ("slow-broker", "kill-broker"):
         print_broker_fault(step[0], *map(int, step[1:4]))
     if step[0] in ("zone", "roll", "all", "outage"):
