@@ -113,3 +113,91 @@ One machine holds neither 800 GB of state nor 66 brokers, and its R is a tenth o
 3. While one of 66 brokers is slow or dead, how long do tasks without a replica there wait, beside a plain transactional producer?
 4. How many R does an acquisition take, when R is tens of milliseconds?
 5. Do 1,000 workers become steady, now that their requests should not grow with the brokers?
+
+### The runs
+
+160 one-core workers and 66 brokers of 3 cores in groups of three, now also for the transaction log. 0.4.0 imported 17.4 billion IDs in 20 minutes without a failure, which gave 5.4 GB a worker. Payments and copies that had moved away raised that to 6.9 GB. Four runs then used that state in turn, and one checker followed them all. **All 1,020,361,633 results were right,** and no task halted. [The summaries](../experiments/full-shape/results) have every value, and each broker's lost CPU time.
+
+| Run | Build | Feature level | R | CPU time that the brokers lost to their hosts in the steady interval: mean, worst |
+| --- | --- | --- | --- | --- |
+| 1 | 799a9790, an earlier build of this release | Held at 4 | 20 ms | 5%, 51% |
+| 2 | 2b0848c3, which is 0.4.0. So this was a rollback | 4 | 19 | 4%, 31% |
+| 3 | 0.4.0, upgraded to 3f5665cd under load | Held at 4 | 26 | 7%, 57% |
+| 4 | 07a7ef5e, this release | Raised to 5 under load | 21 | 4%, 45% |
+
+R was half that of the last table, so the two do not compare. 135 workers had a disk that drops unsynced writes; the state of the other 25 did not fit on it, and they lost only their page cache. **That disk had 8.3 GB, less than the manual asks for.** So workers deleted moved copies early, and transfers waited for space: 1,240 times in run 2, and 32 times in run 4. That can have changed the roll of 0.4.0 either way.
+
+### The table
+
+Each cell is one run. The limits use an R of 21 ms. The last two columns are of run 4.
+
+| Phase | 0.4.0 | This release; in parentheses, run 1 | Limit, and how it is counted | The workers' time up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| A record's wait: p50, p99 in ms | 160, 537 | 153, 684 (152, 630) | 147: 4.6 R and half of the interval. A plain transaction took 94, p99 509 | 20% computing, 14% in the kernel and the tunnel, 0% on disk, 3% taken by the host, 63% waiting. The median worker waited 103 ms for its next commit, 38 for the produce, 26 for the end and 28 for the markers | Waiting for others: the longest waits were in the group of a broker that lost 37%. One of the last six workers lost 53% itself |
+| A kill: median and worst, in s | 0.8 and 1.4 of 8; 1.4 and 4.5 of 6 in run 3 | 1.0 and 1.8 of 8; 1.4 and 6.2 of 8 (0.8 and 2.1) | 0.3: 8 R after a record's wait | Medians from the successor's start: fence 73 ms, verdict 171, commit 331 | Other tasks waited 1.1 to 5.5 s in the same seconds. The task of the 6.2 s went to a worker that had been killed 7 s before |
+| Its acquisitions, in R | 20 / 35 / 42 | 15 / 28 / 39 and 19 / 63 / 95 (16 / 31 / 62) | 8 | 3.5 R to the fence, 4.5 to the verdict, 2.5 to the commit's start and 4.5 for the commit | |
+| A zone killed, by task | 0.9 / 1.2 / 1.4 | 1.0 / 1.6 / 2.0 (0.9 / 1.4 / 2.5) | 0.3 | Fence 196 ms, commit 553, with the tasks' return | Workers without idle time |
+| A rolling restart, a zone every 10 s, by task | 2.7 / 9.4 / 32 | 1.4 / 3.8 / 15 (1.4 / 3.0 / 8.7) | 0.3. The longest steady wait was 2.0 s | A restarted worker: 73% computing, 14% in the kernel and the tunnel, 10% taken by the host, 4% waiting. Its first task came after 19 / 24 / 32 s | A slower machine: the last five tasks were on one worker, 9 to 17 s after its launch, without idle time |
+| Its new copies; transfers | 915; 171 | 13; 4 (1; 3) | 0 | | |
+| Its stops, in s | 23 / 61 / 81 | 27 / 94 / 128, **and 18 workers had not exited** after 198 s of the roll (22 / 64 / 107) | 2, as for the first zone | Running their tasks | Waiting for others: each stop waits for the earlier ones |
+| Power loss of all, for 6 s: each task's first commit | 14 / 18 / 29 | 10 / 13 / 18 (8.8 / 12 / 24) | About 5: the launch, which is CPU time, and an acquisition | 59% computing, 21% in the kernel and the tunnel, 9% taken by the host, 11% waiting. The task thread had 16% of the core, background jobs 12%, compilers 11% and the request thread 9% | More work: four of the last five had 17 to 20 acquisitions instead of 13. They lost 10 to 18% to their hosts |
+| The same, until a wait is below 1.5 s | 33 / 43 / over 83 | 20 / 32 / 48 (17 / 26 / 45) | About 6 | 62% computing, 9% waiting | The same. Up to 94 tasks then exceeded 1.5 s again, while 85 copies were transferred |
+
+In run 4, the power loss cut the roll short. At 800,000 events/s, run 3 had a p50 of 181 ms and a p99 of 1,242, beside a broker that lost 62%.
+
+**The upgrade is as slow as the roll of 0.4.0,** because the stopping workers are old: 2.6 / 7.9 / 59 s by task, with 800 new copies. Its restarted workers also had no class archive yet.
+
+### One slow or dead broker
+
+Broker 31 was stopped for 400 ms of every 500, for 40 s. A task's value is its longest wait in each second, and a plain producer's is one transaction. Cells give the p50 and the p99, in ms.
+
+| | 0.4.0 | This release | Run 1 |
+| --- | --- | --- | --- |
+| **Steady, by the broker that lost most** | 31% | 45% | 51% |
+| 93 tasks with a replica there; plain producers | 321, 601; 120, 330 | 523, 1,043; 170, 496 | 545, 1,356; 161, 449 |
+| 1,955 tasks without; plain producers | 274, 825; 83, 236 | 246, 928; 92, 509 | 255, 778; 88, 288 |
+| **Slow broker, second 20 s** | | | |
+| Tasks with a replica there; plain producers | 1,011, 2,032; 459, 919 | 1,053, 2,034; 375, 987 | 1,010, 2,496; 330, 599 |
+| Tasks without, just before | 260, 601 | 268, 1,336 | 256, 798 |
+| Tasks without; plain producers | 270, 1,066; 86, 407 | 259, 1,196; 100, 572 | 250, 732; 88, 359 |
+| Those of them whose worker has a task there: 25 to 65 | 957, 1,518 | 249, 391 | 213, 396 |
+| The same in the first 20 s | 910, 1,493 | 349, 1,462 | 227, 1,055 |
+| **Killed broker: the longest wait** | | | |
+| Tasks with a replica there; plain producers | 6,156; 3,889 | 10,975; 8,797 | 5,874; 3,630 |
+| Tasks without, whose worker has a task there: 35 to 49 | 5,139 | 10,654 | 5,603 |
+| All tasks without: the p50 before and after | 287; 315 | 292; 302 | 257; 297 |
+
+With replica groups, 0.4.0 already spares most tasks, so the gain is that of the 3% which share a worker with the slow broker's tasks. The plain producers show that Kafka's own failover was slower in run 4.
+
+### 1,002 workers
+
+07a7ef5e on the same brokers, with empty state, three workers to a core and 512 MB of heap. The load began a minute after the launch. All 190,121,094 results of both runs were right.
+
+| Phase | Took | Limit | The machines' time | Why |
+| --- | --- | --- | --- | --- |
+| First start: each task's first commit | 137 / 143 / 205 s | About 15 s: three launches on a core | Workers 5 to 15% idle, with the request thread first. Brokers 49 to 57% idle for the first 90 s, but R was 20 to 48 s | Each worker looks up the ends of all 2,048 changelog partitions, in `FirstStartCheck`. 998 workers logged 1,977,474 failures of that lookup |
+| Steady, from 260 s | p50 227 ms, p99 920; **2.2 lookups for each of 7,097 transactions a second** | 220 ms at an R of 37. A plain transaction took 161, p99 541 | Workers 34% idle, brokers 23%. The worst broker lost 27% | The last six machines had no idle time |
+| Eight kills | Median 1.1 s, at worst 2.6 | 0.5 s | The acquisition took 13 / 31 / 31 R | Other tasks waited 1.8 to 4.2 s |
+| Restart of all: joined; each task's first commit | 76 / 253 / 271 s; 96 / 205 / 285 s | About 15 s | Workers 34 to 68% idle. 2.0 to 2.3 lookups for each transaction from 90 s on | **Waiting for one broker.** Each worker read 10 MB of the control topic, whose leader sent 40 MB/s with 5 to 13% idle time. 10 GB at that rate take 250 s |
+
+The first run had 379,000 events/s in its steady interval, not 400,000. Its load began during the brokers' stall, and each generator had partitions that never took its first batch, until it failed after five minutes. The restart had the full rate, and its load ended before all workers had joined.
+
+### Answers, and what stands in the way
+
+| Target | Result | What stands in the way |
+| --- | --- | --- |
+| A slow broker: 1.5 times the steady wait for other tasks | **Met** after the first 20 s: 1.0 times | |
+| A dead broker: the same | Met for 97% of them; the others waited as long as the broker's own tasks | [An open transaction](slow-broker.md#what-stands-in-the-way) holds all its partitions |
+| 1,000 workers: at most 4 lookups | **Met:** 2.2, after 90 | |
+| 1,000 workers: steady within a minute | Missed: a p99 near 1 s came 200 s after the first load, and not within the restart's 190 s | Two costs grow with workers times tasks: the first-start check, and each worker's read of the whole control topic. One worker could do the check. The read needs a compact snapshot, or other replicas or peers as sources. Neither was tried |
+| A kill: 1 s and 12 R | Missed: 1.3 s over 16 kills, against 1.1 s over 14 for 0.4.0; 15 to 19 R | The acquisition took 331 and 389 ms, against 387 and 434. Other tasks waited a second or more in the same seconds, which hides that gain |
+| A roll: twice the longest steady wait, and no transfer | Missed: 90% of the tasks met the 4.0 s, and the worst waited 15 s; 4 transfers | A restarted worker's core is full for half a minute. The copies are gone and the waits have halved, but other changes came with that, so the copies' own share is not known. The cost is a longer roll |
+| Power loss: 10 s and 30 s | Missed: 18 s and 48 s; half of the tasks met both | CPU time of a cold JVM. The largest step of an acquisition is the replay up to the barrier, 2.2 of 4.1 s |
+
+**One feedback loop remains, in both releases.** When a load reaches cold workers, the placement moves copies, and their transfers take the rest of those cores. The first 225 s of runs 1, 2 and 4 had transfers of 124, 80 and 101 GB, although every disk was intact. From 100 to 130 s, run 4 had a p99 of 1,588 ms, and its last six workers had no idle time. The first kills of each run fell into that time. Which rule starts the moves was not traced.
+
+**Wrong guesses.**
+
+- That the probes alone kept 1,000 workers from becoming steady. They did cause the 90 lookups, but the start has two further limits.
+- That a broker's 32 GB were one disk. They were 24 and 8, so the brokers were restarted with two log directories before the import.
+- That 200 s are enough to observe a roll.
