@@ -178,7 +178,7 @@ With replica groups, 0.4.0 already spares most tasks, so the gain is that of the
 | First start: each task's first commit | 137 / 143 / 205 s | About 15 s: three launches on a core | Workers 5 to 15% idle, with the request thread first. Brokers 49 to 57% idle for the first 90 s, but R was 20 to 48 s | Each worker looks up the ends of all 2,048 changelog partitions, in `FirstStartCheck`. 998 workers logged 1,977,474 failures of that lookup |
 | Steady, from 260 s | p50 227 ms, p99 920; **2.2 lookups for each of 7,097 transactions a second** | 220 ms at an R of 37. A plain transaction took 161, p99 541 | Workers 34% idle, brokers 23%. The worst broker lost 27% | The last six machines had no idle time |
 | Eight kills | Median 1.1 s, at worst 2.6 | 0.5 s | The acquisition took 13 / 31 / 31 R | Other tasks waited 1.8 to 4.2 s |
-| Restart of all: joined; each task's first commit | 76 / 253 / 271 s; 96 / 205 / 285 s | About 15 s | Workers 34 to 68% idle. 2.0 to 2.3 lookups for each transaction from 90 s on | **Waiting for one broker.** Each worker read 10 MB of the control topic, whose leader sent 40 MB/s with 5 to 13% idle time. 10 GB at that rate take 250 s |
+| Restart of all: joined; each task's first commit | 76 / 253 / 271 s; 96 / 205 / 285 s | About 15 s | Workers 34 to 68% idle. 2.0 to 2.3 lookups for each transaction from 90 s on | **Waiting for one broker.** Each worker read 10 MB of the control topic, whose leader sent 40 MB/s with 5 to 13% idle time. 10 GB at that rate take 250 s. The leader of the first heartbeat partition was nearly as busy, at up to 87 MB/s; its requests were not traced |
 
 The first run had 379,000 events/s in its steady interval, not 400,000. Its load began during the brokers' stall, and each generator had partitions that never took its first batch, until it failed after five minutes. The restart had the full rate, and its load ended before all workers had joined.
 
