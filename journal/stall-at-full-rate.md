@@ -4,7 +4,9 @@
 
 ## Result
 
-**Both targets are missed.** The median kill fell from 0.53 to 0.39 s, and the median return from 0.72 to 0.47 s. The ranges overlap, and one return took 2.3 s. That run's logs were not kept, so its cause is unknown.
+**Both targets are missed.** In two series against 0.4.0, the median kill fell from 0.53 to 0.39 s and from 0.55 to 0.38 s. It was lower in five of the six pairs, but neither gain exceeds the range of 0.4.0. The median return fell from 0.72 to 0.47 s in the first series, and that did not repeat: 0.60 and 0.62 s. **The two worst returns, 2.3 and 3.1 s, both belong to the new builds.**
+
+### First series
 
 0.4.0 (2b0848c3) and 79e38adb alternated on an idle 32-core AMD EPYC, with the [earlier set-up](cost-of-0.4.1.md#kills-at-400000-eventss): ten one-core workers and 400,000 events/s. 79e38adb also has the shorter acquisition. No run was discarded, and all 339 million results were right.
 
@@ -19,7 +21,26 @@
 | Median | 0.4.0 | 529 | 715 | 90; 173 | 3.7 | 6.5 | 3.3 | 5 |
 | Median | 79e38adb | 388 | 468 | 87; 159 | 3.4 | 6.4 | 2.9 | 3 |
 
-The [suspected cost](cost-of-0.4.1.md#conclusions) of 4.3 cores against 3.9 is absent here. 0.4.0 alone took 3.3 to 4.4, so it was probably the host's. The build that showed it was not run again.
+The [suspected cost](cost-of-0.4.1.md#conclusions) of 4.3 cores against 3.9 is absent here. 0.4.0 alone took 3.3 to 4.4, so it was probably the host's. The build that showed it was not run again. The logs of the return of 2.3 s were not kept, so its cause is unknown.
+
+### Second series
+
+The same benchmark ran on another such machine with eb05ce4b, which has the later corrections below. Its host was busier. No run was discarded, and all 339 million results were right.
+
+| Run | Build | Kills, ms | Returns, ms | p50; p99, ms | Workers' cores | Brokers' cores | R, ms | Steal, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.4.0 | 472, 708 | 1,629, 391 | 1,743; 3,343 | 6.4 | 9.9 | 6.9 | 102 |
+| 1 | eb05ce4b | 306, 368 | 970, 545 | 88; 153 | 3.6 | 6.6 | 3.1 | 15 |
+| 2 | 0.4.0 | 438, 627 | 724, 589 | 92; 185 | 4.2 | 7.2 | 3.0 | 273 |
+| 2 | eb05ce4b | 440, 470 | 478, 648 | 94; 160 | 4.2 | 7.6 | 4.2 | 219 |
+| 3 | 0.4.0 | 1,218, 316 | 417, 610 | 89; 154 | 3.7 | 7.0 | 3.0 | 53 |
+| 3 | eb05ce4b | 327, 386 | 583, **3,097** | 94; 171 | 4.0 | 7.1 | 3.4 | 36 |
+| Median | 0.4.0 | 550 | 600 | 92; 185 | 4.2 | 7.2 | 3.0 | 102 |
+| Median | eb05ce4b | 377 | 616 | 94; 160 | 4.0 | 7.1 | 3.4 | 36 |
+
+- **The wait of 3.1 s came 26 s after the restart,** in the last seconds of the load. Two workers that had not been killed reported `SLOW_DISK` within the next 4 s, with reads of 12 and 23 ms. All workers and brokers share one disk, so that suggests the disk rather than the return. No trace confirms it or shows what loaded the disk. The 2.3 s were also the last return of its series.
+- **0.4.0 had more steal in every pair,** which favours the new build. Its first run had a backlog in the steady interval, and twice the usual R.
+- When the load began, at once at the full rate, the new build's waits reached 2.1, 2.1 and 1.4 s. Those of 0.4.0 reached 3.2 and 2.1 s in its second and third run.
 
 ## Method of the traces
 
