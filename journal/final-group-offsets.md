@@ -10,6 +10,6 @@
 
 **Test.** `FinalOffsetsTest` stops the only worker directly after a result, at three phases of the interval. Two of them fail without the fix.
 
-**Cost.** A few more `OffsetCommit` requests at a stop; the publisher merges those that wait. After a kill the group still lags by up to an interval, and such a restore still asks for an acceptance.
+**Cost.** A few more `OffsetCommit` requests at a stop; the publisher merges those that wait. Closing waits at most 0.5 s for them, so beside slow brokers a model tester saw the request fail, with a warning. Then, or after a kill, the group still lags by up to an interval, and such a restore still asks for an acceptance.
 
 **A failed experiment.** Raising the interval to a minute should have made the integration test fail every time. Instead `cutover` was still running after nearly four minutes, presumably because it follows the group for its own progress. So the integration test's failure was not reproduced; its message and the simulation agree.
