@@ -671,6 +671,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Tests that failed now and then](flaky-tests.md)
 
 </details>
+- [A check of clients' records after the work on stalls](record-check-at-scale.md)
 
 ## Measurements
 
