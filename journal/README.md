@@ -208,7 +208,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A rolling restart that is faster than a restart](rolling-restart.md)
 - [Compiling a restart without profiling code](profiling-deferral.md)
 - [No task returned to a worker that missed a broker](hand-back-beside-a-slow-broker.md)
-- [A cut from one broker during a handover stalls a task](cut-during-a-handover.md)
+- [A cut from one broker during a handover stalled a task](cut-during-a-handover.md)
 - [A stop ended beside a transfer that advanced slowly](slow-chunk-ended-a-stop.md)
 - [Thousands of tasks returned 32 at a time](slow-return-of-many-tasks.md)
 - [False failovers on saturated cores](false-failovers-on-saturated-cores.md)

@@ -143,8 +143,16 @@ public final class Election {
     /** Returns the tasks for which this worker should probe brokers. The succession does so for tasks without a standby. */
     List<ProbedTask> listWitnessedTasks() {
         return latest.probedTasks().stream()
-                .filter(task -> couldReceive(task.partition()))
+                .filter(task -> couldReceive(task.partition()) || isAwaitingRelease(task.partition()))
                 .toList();
+    }
+
+    /** The receiver of a handover is no longer a standby, but the former owner's claim is revoked only if it reaches the broker. */
+    private boolean isAwaitingRelease(int partition) {
+        var task = context.control().getTask(partition);
+        return task.isOwner(context.worker())
+                && task.claims().stream()
+                        .anyMatch(claim -> !claim.value().worker().equals(context.worker()));
     }
 
     /** Returns whether this worker should measure its speed, for a comparison with a slow worker. */

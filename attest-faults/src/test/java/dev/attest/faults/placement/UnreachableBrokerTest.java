@@ -2,7 +2,6 @@ package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -197,7 +196,6 @@ class UnreachableBrokerTest {
     }
 
     @Test
-    @KnownBug("the stall of the task in ms")
     void cutDuringAHandoverToAnOrdinaryWorkerIsBrief() {
         assertThat(measureHandoverDuringACut(1, /* isReceiverInSuccession= */ false))
                 .as("the stall of the task in ms")
