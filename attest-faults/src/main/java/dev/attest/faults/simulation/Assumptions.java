@@ -1,19 +1,19 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.Topics;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the states that docs/guarantees.md excludes. A run ends at the first one, and is counted under its name. */
+/** Finds the states that docs/guarantees.md excludes, or the README lists as a known issue. A run ends at the first one, and is counted under its name. */
 final class Assumptions {
     private final Environment environment;
     private final SimulatedCluster cluster;
     private final Fleet fleet;
     private boolean looksNew;
-    private boolean hasStartedAsNew;
+    private @Nullable String falseAssumption;
 
     Assumptions(Environment environment, Fleet fleet) {
         this.environment = environment;
@@ -48,22 +48,20 @@ final class Assumptions {
             inspectCluster();
         } else if (event instanceof Event.LogRepaired) {
             looksNew = false;
-        } else if (event instanceof Event.ControlAppended appended
-                && appended.record() instanceof ControlRecord.Identity) {
-            hasStartedAsNew |= looksNew
-                    && fleet.machines().stream()
-                            .anyMatch(machine -> machine.isEnabled()
-                                    && machine.getDisk()
-                                            .damagedPartitions()
-                                            .containsAll(machine.getDisk()
-                                                    .durableSequences()
-                                                    .keySet()));
+        } else if (event instanceof Event.IdentityAppended appended && looksNew && !hasCopy(appended.disk())) {
+            falseAssumption = fleet.listEnabled().stream().map(Machine::getDisk).anyMatch(Assumptions::hasCopy)
+                    ? "Kafka and the first disk show a new application"
+                    : "Kafka and all disks show a new application";
         }
+    }
+
+    private static boolean hasCopy(StateDisk disk) {
+        return !disk.damagedPartitions().containsAll(disk.durableSequences().keySet());
     }
 
     /** Returns the name of an assumption of exact results that is false, or null. */
     @Nullable
     String findFalseSafetyAssumption() {
-        return hasStartedAsNew ? "Kafka and the first disk show a new application" : null;
+        return falseAssumption;
     }
 }

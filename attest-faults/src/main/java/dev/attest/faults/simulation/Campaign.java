@@ -46,6 +46,9 @@ public final class Campaign implements Callable<Integer> {
             description = "Apply all kinds of --damage once, when every disk has every last commit.")
     private boolean isCheckpointed;
 
+    @Option(names = "--dense", description = "Combine many kinds of --damage in nearly every incident.")
+    private boolean isDense;
+
     @Option(names = "--until-halt", description = "End each run with --damage at its first halt, without a recovery.")
     private boolean endsAtHalt;
 
@@ -156,8 +159,10 @@ public final class Campaign implements Callable<Integer> {
         }
         List<Damage> kinds = Damage.selectKinds(damageRegex);
         return random -> {
-            DamageProfile profile =
-                    isCheckpointed ? DamageProfile.drawCheckpointed(random, kinds) : DamageProfile.draw(random, kinds);
+            DamageProfile profile = isCheckpointed
+                    ? DamageProfile.drawCheckpointed(random, kinds)
+                    : DamageProfile.draw(
+                            random, kinds, isDense ? DamageProfile.Density.DENSE : DamageProfile.Density.NORMAL);
             return endsAtHalt ? profile.withoutOperator() : profile;
         };
     }

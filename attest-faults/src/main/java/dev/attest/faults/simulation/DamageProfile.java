@@ -25,6 +25,18 @@ record DamageProfile(
         boolean awaitsCutover,
         boolean hasSharedOutput,
         boolean endsAtHalt) {
+    /**
+     * How much damage coincides. Each incident draws one value of each list.
+     *
+     * @param sameOperationProbabilities for each further target of the incident's first operation
+     * @param otherKindCounts the expected number of other kinds
+     */
+    record Density(
+            double checkpointedProbability, List<Double> sameOperationProbabilities, List<Double> otherKindCounts) {
+        static final Density NORMAL = new Density(0.25, List.of(0.0, 0.0, 0.3, 0.7), List.of(0.0, 0.0, 1.0, 3.0));
+        static final Density DENSE = new Density(0.02, List.of(0.3, 0.5, 0.7), List.of(1.0, 3.0, 5.0));
+    }
+
     /** Combinations that a checkpoint on every disk makes recoverable, like each single kind. */
     private static final List<List<Damage>> RECOVERABLE_PAIRS = Stream.of(
                     "(TRUNCATE|APPEND)_CHANGELOG",
@@ -51,13 +63,18 @@ record DamageProfile(
 
     /** Draws incidents that consist of {@code kinds}. */
     static DamageProfile draw(Scheduler scheduler, List<Damage> kinds) {
+        return draw(scheduler, kinds, Density.NORMAL);
+    }
+
+    static DamageProfile draw(Scheduler scheduler, List<Damage> kinds, Density density) {
         List<Damage> unrestricted =
                 kinds.stream().filter(kind -> !kind.needsCheckpoints()).toList();
         List<List<Damage>> checkpointed = listCheckpointedIncidents(kinds);
-        if (unrestricted.isEmpty() || (!checkpointed.isEmpty() && scheduler.drawChance(0.25))) {
+        if (unrestricted.isEmpty()
+                || (!checkpointed.isEmpty() && scheduler.drawChance(density.checkpointedProbability()))) {
             return drawCheckpointed(scheduler, scheduler.drawElement(checkpointed));
         }
-        List<List<Damage>> incidents = Stream.generate(() -> drawIncident(scheduler, unrestricted))
+        List<List<Damage>> incidents = Stream.generate(() -> drawIncident(scheduler, unrestricted, density))
                 .limit(1 + scheduler.drawLogUniform(2))
                 .toList();
         return drawWorkloadOptions(scheduler, incidents, /* isCheckpointed= */ false);
@@ -90,12 +107,12 @@ record DamageProfile(
     }
 
     /** One cause, such as a power loss or a cleanup script, tends to apply one operation to several targets. */
-    private static List<Damage> drawIncident(Scheduler scheduler, List<Damage> kinds) {
+    private static List<Damage> drawIncident(Scheduler scheduler, List<Damage> kinds, Density density) {
         Damage first = scheduler.drawElement(kinds.stream()
                 .flatMap(kind -> Collections.nCopies(kind.operation().weight, kind).stream())
                 .toList());
-        double sameOperationProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.3, 0.7));
-        double otherProbability = scheduler.drawElement(List.of(0.0, 0.0, 1.0, 3.0)) / kinds.size();
+        double sameOperationProbability = scheduler.drawElement(density.sameOperationProbabilities());
+        double otherProbability = scheduler.drawElement(density.otherKindCounts()) / kinds.size();
         List<Damage> incident = new ArrayList<>();
         for (Damage kind : kinds) {
             if (kind.equals(first)

@@ -61,6 +61,7 @@ final class DamageRun {
     private final Operator operator;
     private final Assumptions assumptions;
     private final @Nullable MigrationCommands migration;
+    private final RecoveryCosts costs = new RecoveryCosts();
     private final Set<Integer> tasksWithUnprovenLoss = new HashSet<>();
     private int remainingRecoveryCount;
     private String lastHaltReason = "";
@@ -85,6 +86,7 @@ final class DamageRun {
         }
         environment.cluster().addListener(oracle);
         environment.recorder().addInvariant(oracle::observeEvent);
+        environment.recorder().addInvariant(costs::observeEvent);
         environment.recorder().addInvariant(event -> {
             if (event instanceof Event.VerdictGiven given && given.verdict().kind() == Verdict.Kind.HALT) {
                 lastHaltReason = given.verdict().reason();
@@ -154,6 +156,7 @@ final class DamageRun {
         fleet.crashAll(true);
         if (resolveHalts()) {
             rebuildTasks();
+            costs.recordCounts(environment.recorder(), oracle);
         }
     }
 
@@ -207,37 +210,30 @@ final class DamageRun {
             producer.start(environment.scenario().maxInputGapMs());
             runFaults();
         }
+        oracle.removeUnusedAcceptances();
         return true;
     }
 
-    /** The commands may refuse only if partitions were added, or if neither the changelog nor a disk need have a task's state. */
+    /** The commands may refuse only what the runbook gives no recovery in place. */
     private boolean recoverApplication(List<Machine> machines) {
-        boolean lacksCopy = streamTasks()
-                .anyMatch(task -> machines.stream().noneMatch(machine -> hasCopy(machine.getDisk(), task)));
         try {
             operator.recoverApplication(machines, generator.takeMirrorSwitch());
             return true;
         } catch (RuntimeException e) {
 
             // An unfinished cut-over of a deleted input needs a reset.
-            boolean isCutoverUnfinished =
-                    String.valueOf(e.getMessage()).contains("has not finished replaying the former topic");
-            boolean mayRefuse = profile.hasDamage(damage -> (damage.operation() == Operation.ADD_PARTITION
-                            && environment.scenario().taskCount() > 1)
-                    || (isCutoverUnfinished && damage.equals(new Damage(Operation.DELETE, Target.INPUT)))
-                    || (lacksCopy && (damage.target() == Target.CHANGELOG || damage.operation() == Operation.MIRROR)));
+            String message = String.valueOf(e.getMessage());
+            boolean mayRefuse = profile.hasDamage(
+                    damage -> (damage.operation() == Operation.ADD_PARTITION && message.contains("partitions"))
+                            || (damage.equals(new Damage(Operation.DELETE, Target.INPUT))
+                                    && message.contains("has not finished replaying the former topic")));
             if (!mayRefuse || !(e instanceof RefusalException)) {
                 environment.recorder().recordViolation("EveryHaltHasARecovery", e.toString(), e);
                 environment.recorder().throwIfViolated();
             }
-            environment.recorder().note("no recovery in place", String.valueOf(e.getMessage()));
+            environment.recorder().note("no recovery in place", message);
             return false;
         }
-    }
-
-    private static boolean hasCopy(StateDisk disk, int task) {
-        return disk.durableSequences().containsKey(task)
-                && !disk.damagedPartitions().contains(task);
     }
 
     private boolean hasHaltRecord() {

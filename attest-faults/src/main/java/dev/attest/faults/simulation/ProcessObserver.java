@@ -102,6 +102,8 @@ final class ProcessObserver implements WorkerListener {
                 trigger.run();
             } else if (value instanceof ControlRecord.LeaderHeartbeatRecord) {
                 noteOtherCoordinator(offset);
+            } else if (value instanceof ControlRecord.Identity) {
+                environment.recorder().record(new Event.IdentityAppended(workerName, disk));
             }
         }
     }

@@ -7,6 +7,7 @@ import dev.attest.faults.simulation.history.FetchedRecords;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.faults.simulation.oracle.Deviation;
+import dev.attest.faults.simulation.oracle.PrintedLosses;
 import dev.attest.faults.simulation.oracle.ResultOracle;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.ProducerRecords;
@@ -71,6 +72,31 @@ class ResultOracleTest extends LoadedFleetTestBase {
         acceptDeviation(Deviation.Kind.REPEATED_RESULTS, 2);
         acceptDeviation(Deviation.Kind.LOST_RESULTS, 1);
         assertThat(listDifferences()).singleElement().asString().contains("of [offset " + (inputOffset + 1));
+    }
+
+    @Test
+    void lossWithoutARangeExcusesNoDifferenceAfterItsRecovery() {
+        output.truncateTo(results.get(1).offset());
+        acceptUnverifiedResults();
+        oracle.removeUnusedAcceptances();
+        assertThat(listDifferences()).isEmpty();
+        assertThat(oracle.findInexactTasks()).containsExactly(0);
+
+        output.truncateTo(Math.max(0, results.get(0).offset() - 2));
+        assertThat(listDifferences()).isNotEmpty().allMatch(text -> text.startsWith("a result is"));
+    }
+
+    @Test
+    void unverifiedResultsExcuseNoSkippedRecordThatIsRetained() {
+        producer.appendTo(0);
+        acceptUnverifiedResults();
+        assertThat(listDifferences()).singleElement().asString().startsWith("the state lacks");
+    }
+
+    private void acceptUnverifiedResults() {
+        new PrintedLosses(environment.getTopics(), 1)
+                .parseDeviations("Accepted: Task 0, unverified results: no evidence")
+                .forEach(oracle::acceptDeviation);
     }
 
     @Test

@@ -95,6 +95,9 @@ public sealed interface Event {
     /** The log has lost or changed confirmed data, for which the tasks in {@code partitions} may halt. */
     record LogDamaged(String kind, String detail, List<Integer> partitions) implements Event {}
 
+    /** A worker has pinned the topics. */
+    record IdentityAppended(String workerName, StateDisk disk) implements Event {}
+
     /** All damage of one instant has been applied. */
     record IncidentEnded() implements Event {}
 

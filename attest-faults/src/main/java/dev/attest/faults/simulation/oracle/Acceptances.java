@@ -1,8 +1,12 @@
 package dev.attest.faults.simulation.oracle;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +20,35 @@ final class Acceptances {
 
     private final Map<Key, Long> timesMs = new HashMap<>();
 
-    void addAcceptance(Deviation.Kind kind, int task, List<ConsumerRecord<byte[], byte[]>> inputs, long nowMs) {
-        timesMs.putIfAbsent(new Key(kind, task, null), nowMs);
-        inputs.forEach(input -> timesMs.putIfAbsent(new Key(kind, task, input), nowMs));
+    /** Those that a printed range names, or that have excused a difference. */
+    private final Set<Key> permanentKeys = new HashSet<>();
+
+    void addAcceptance(Deviation deviation, int task, List<ConsumerRecord<byte[], byte[]>> inputs, long nowMs) {
+        Stream.concat(
+                        Stream.of(new Key(deviation.kind(), task, null)),
+                        inputs.stream().map(input -> new Key(deviation.kind(), task, input)))
+                .forEach(key -> {
+                    timesMs.putIfAbsent(key, nowMs);
+                    if (deviation.isBounded()) {
+                        permanentKeys.add(key);
+                    }
+                });
     }
 
     /** Returns the first acceptance for any of {@code inputs}, or for any input of the task if that list is empty. */
     long findTimeMs(Deviation.Kind kind, int task, List<ConsumerRecord<byte[], byte[]>> inputs) {
-        return inputs.stream()
-                .mapToLong(input -> timesMs.getOrDefault(new Key(kind, task, input), NEVER))
-                .min()
-                .orElse(timesMs.getOrDefault(new Key(kind, task, null), NEVER));
+        Key first = inputs.stream()
+                .map(input -> new Key(kind, task, input))
+                .min(Comparator.comparingLong(key -> timesMs.getOrDefault(key, NEVER)))
+                .orElse(new Key(kind, task, null));
+        if (timesMs.containsKey(first)) {
+            permanentKeys.add(first);
+        }
+        return timesMs.getOrDefault(first, NEVER);
+    }
+
+    /** Removes what only a loss without a range has accepted, unless {@link #findTimeMs} has returned it. */
+    void removeUnused() {
+        timesMs.keySet().retainAll(permanentKeys);
     }
 }

@@ -59,7 +59,8 @@ public record PrintedLosses(Topics topics, int taskCount, IntFunction<List<Topic
                 .boxed()
                 .flatMap(task -> partitionsByTask.apply(task).stream()
                         .filter(input -> inputs.contains(input.topic()))
-                        .map(input -> new Deviation(kind, input, 0, Long.MAX_VALUE)));
+                        .map(input -> new Deviation(
+                                kind, input, 0, Long.MAX_VALUE, loss.group(2).equals("unverified results"))));
     }
 
     private static List<Deviation.Kind> listKinds(String lossKind) {

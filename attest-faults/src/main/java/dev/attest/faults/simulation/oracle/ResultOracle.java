@@ -62,7 +62,11 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     private final History history;
     private final int taskCount;
     private final Readers readers;
-    private final Acceptances acceptances = new Acceptances();
+    private Acceptances acceptances = new Acceptances();
+
+    /** Those of all steps, also of the ones that no task has continued. */
+    private final Set<ConsumerRecord<byte[], byte[]>> processedInputs = new HashSet<>();
+
     private final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> committedInputs = new HashMap<>();
     private final Map<ConsumerRecord<byte[], byte[]>, ConsumerRecord<byte[], byte[]>> originals = new HashMap<>();
 
@@ -115,6 +119,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                 getContent(output).writingSteps.add(step);
             });
             commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
+            step.listInputs().forEach(input -> processedInputs.add(getOriginal(input)));
             step.getResults()
                     .forEach(result -> getContent(committed.partition(), result)
                             .causes
@@ -185,13 +190,13 @@ public final class ResultOracle implements SimulatedCluster.Listener {
 
     /** Applies to every record that has had an offset in the range so far. */
     public void acceptDeviation(Deviation deviation) {
-        Set<ConsumerRecord<byte[], byte[]>> excluded = isRetainedInputExcused
-                ? Set.of()
-                : cluster.getPartition(deviation.input()).readCommitted(0).stream()
-                        .map(this::getOriginal)
-                        .collect(Collectors.toSet());
+        boolean needsProcessing = deviation.isUnverified() && deviation.kind() != Deviation.Kind.REPEATED_RESULTS;
+        Set<ConsumerRecord<byte[], byte[]>> excluded = cluster.getPartition(deviation.input()).readCommitted(0).stream()
+                .map(this::getOriginal)
+                .filter(input -> !isRetainedInputExcused || (needsProcessing && !processedInputs.contains(input)))
+                .collect(Collectors.toSet());
         acceptances.addAcceptance(
-                deviation.kind(),
+                deviation,
                 deviation.input().partition() % taskCount,
                 committedInputs.getOrDefault(deviation.input(), List.of()).stream()
                         .filter(input ->
@@ -200,6 +205,23 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                         .filter(input -> !excluded.contains(input))
                         .toList(),
                 scheduler.getMonotonicMs());
+    }
+
+    /** Ends a recovery: a printed loss without a range excuses no difference that appears later. */
+    public void removeUnusedAcceptances() {
+        var unused = listDifferences();
+        acceptances.removeUnused();
+    }
+
+    /** Returns the tasks that have a difference if no acceptance counts. */
+    public Set<Integer> findInexactTasks() {
+        Acceptances accepted = acceptances;
+        acceptances = new Acceptances();
+        try {
+            return listDifferences().stream().map(Difference::task).collect(Collectors.toSet());
+        } finally {
+            acceptances = accepted;
+        }
     }
 
     /** Returns the offset after the last record of {@code input} that is in its task's state, or else its start. */
