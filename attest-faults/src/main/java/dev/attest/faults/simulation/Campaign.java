@@ -61,6 +61,12 @@ public final class Campaign implements Callable<Integer> {
     private boolean runsPipelines;
 
     @Option(
+            names = "--versions",
+            description =
+                    "Deploy and roll back five random versions of a DSL job for each seed, and compare the results with a model.")
+    private boolean runsVersions;
+
+    @Option(
             names = "--snapshots",
             description =
                     "Keep snapshots in a store with faults, and end with the loss of every disk. With --damage, the store has no faults, and the operator restores.")
@@ -144,6 +150,9 @@ public final class Campaign implements Callable<Integer> {
         }
         if (keepsSnapshots) {
             return new SnapshotSimulation(currentSeed, trace).run();
+        }
+        if (runsVersions) {
+            return new JobVersionSimulation(currentSeed, trace).run();
         }
         if (runsPipelines) {
             return new PipelineSimulation(currentSeed, trace).run();

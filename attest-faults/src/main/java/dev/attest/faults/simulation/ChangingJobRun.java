@@ -1,7 +1,6 @@
 package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
 import dev.attest.backup.ErasureSteps;
@@ -28,13 +27,16 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Runs an application that a test replaces, under the faults of a seed. The test sends the input and checks the results. */
+@SuppressWarnings("NullAway.Init") // startWorkers() sets fleet and faults.
 final class ChangingJobRun {
     /** These halt tasks, or need a workload of the main simulation. */
     private static final Set<Fault> EXCLUDED_FAULTS =
@@ -51,6 +53,16 @@ final class ChangingJobRun {
     private FaultSchedule faults;
 
     ChangingJobRun(long seed, Application application, Predicate<Scenario> condition) {
+        this(seed, application, condition, new Coverage(), null);
+    }
+
+    /** {@code trace} receives one line per event. */
+    ChangingJobRun(
+            long seed,
+            Application application,
+            Predicate<Scenario> condition,
+            Coverage coverage,
+            @Nullable Consumer<String> trace) {
         scheduler = new Scheduler(seed);
         Scenario scenario = Stream.generate(() -> Scenario.draw(scheduler, 1))
                 .filter(drawn -> drawn.taskCount() <= 3
@@ -61,7 +73,7 @@ final class ChangingJobRun {
         taskCount = scenario.taskCount();
         cluster = new SimulatedCluster(scheduler);
         environment = new Environment(
-                scheduler, scenario, cluster, new CurrentVersion(), new Recorder(scheduler, new Coverage(), null));
+                scheduler, scenario, cluster, new CurrentVersion(), new Recorder(scheduler, coverage, trace));
         setApplication(application);
     }
 
@@ -155,9 +167,9 @@ final class ChangingJobRun {
     void waitUntil(String description, BooleanSupplier condition) {
         long deadlineMs = scheduler.getMonotonicMs() + TIMEOUT_MS;
         while (!condition.getAsBoolean()) {
-            assertThat(scheduler.getMonotonicMs())
-                    .as(() -> description + "; the workers report " + fleet.describeWorkers())
-                    .isLessThan(deadlineMs);
+            if (scheduler.getMonotonicMs() >= deadlineMs) {
+                throw new AssertionError(description + "; the workers report " + fleet.describeWorkers());
+            }
             runFor(250);
         }
     }
