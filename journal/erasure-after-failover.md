@@ -20,6 +20,8 @@ The task needed no new rule: it already waited for every position of a tombstone
 
 Ordering by timestamps, as the testers suggested, fails when payments share one or arrive late. All payments of `FailoverErasureTest` have the same timestamp.
 
-## What remains
+## What remained
+
+The [tails of a tombstone](erasure-tails.md) have since replaced the last row of the table.
 
 Transaction markers take offsets, so after a transactional producer the count is only an upper limit. A late payment that directly followed the erasure and has no mirrored result is then still deleted. The mirror drops the markers, so only a count of records in each tombstone and snapshot could tell; no commit has one. A recreated input, and a job whose results cannot be compared with its input, still use stream time alone.

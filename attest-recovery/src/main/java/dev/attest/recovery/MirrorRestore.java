@@ -11,6 +11,7 @@ import dev.attest.plan.RefusalException;
 import dev.attest.runtime.RandomIds;
 import dev.attest.snapshot.ChangelogIndex;
 import dev.attest.snapshot.StoredChangelog;
+import dev.attest.snapshot.StoredErasure;
 import dev.attest.snapshot.StoredSnapshot;
 import dev.attest.snapshot.StoredTask;
 import dev.attest.store.CommitHeader;
@@ -45,6 +46,7 @@ final class MirrorRestore {
     private final boolean isMirrorFirst;
     private final SnapshotLineage lineage;
     private @Nullable Set<Long> mirrorIds;
+    private @Nullable List<StoredErasure> erasures;
 
     MirrorRestore(DamagedLog log, SnapshotSource source, boolean isSourceStopped, boolean isMirrorFirst) {
         this.isMirrorFirst = isMirrorFirst;
@@ -170,6 +172,7 @@ final class MirrorRestore {
                         snapshots.stream()
                                 .map(snapshot -> new MirroredSnapshot(own, snapshot, writers))
                                 .toList(),
+                        listErasures(),
                         snapshot -> findLatestProgress(snapshot.task()),
                         // The workers verify what they load, in parallel.
                         snapshot -> !isUnloadable || SnapshotCopies.hasIntactObjects(own, snapshot))
@@ -195,6 +198,13 @@ final class MirrorRestore {
             mirrorIds = InputWriters.findMirrorIds(own);
         }
         return mirrorIds;
+    }
+
+    private synchronized List<StoredErasure> listErasures() {
+        if (erasures == null) {
+            erasures = lineage.listErasures();
+        }
+        return erasures;
     }
 
     /** A task's first commit shows whether it waits. */

@@ -1,175 +1,230 @@
 package dev.attest.recovery;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
+import dev.attest.plan.Loss;
 import dev.attest.program.Erasure;
+import dev.attest.snapshot.StoredErasure;
 import dev.attest.store.InputProgress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one task's tombstones their positions on a mirror. A tombstone and a mirrored result both name offsets of the other
- * cluster, which orders them exactly. The caller passes the results in their order: the replayed ones, and then the imported ones.
+ * cluster, which orders them exactly. An {@link ErasureSearch} locates those that follow all results. It refers to no connection.
  */
 final class MirroredErasures {
-    private final DamagedLog log;
+    /** @param importIndex the number of imported results that precede it, or {@link Long#MAX_VALUE} for all */
+    private record Located(Erasure source, Map<TopicPartition, Long> offsets, long importIndex) {}
+
+    private final int task;
     private final InputProgress snapshotProgress;
-    private final Map<TopicPartition, OffsetRange> inputRanges;
-    private final TopicPartition ownInput;
-    private final TopicPartition imports;
 
     /** In the order in which the other cluster has applied them. */
-    private final Deque<Erasure> unlocated = new ArrayDeque<>();
+    private final Deque<StoredErasure> unlocated = new ArrayDeque<>();
 
-    private final List<Erasure> located = new ArrayList<>();
+    private final List<Located> located = new ArrayList<>();
 
-    /** On this cluster, the offset after the replayed results so far. */
-    private final Map<TopicPartition, Long> offsets = new HashMap<>();
+    /** On this cluster, the offset after the replayed results so far. The task's own partition of a topic comes first. */
+    private final Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
 
-    /** On the other cluster, the offset after the results so far. */
-    private final Map<TopicPartition, Long> sourceOffsets = new HashMap<>();
+    /** On the other cluster, the position after the results so far. */
+    private final Map<TopicPartition, Erasure.Position> sourcePositions = new HashMap<>();
 
-    /** By ID, the offsets on this cluster of the tombstones that follow all results. */
-    private final Map<UUID, Map<TopicPartition, Long>> tailOffsets = new HashMap<>();
+    /** By {@link Located#importIndex}, the offset of that import. */
+    private final Map<Long, Long> importOffsets = new HashMap<>();
 
     /**
-     * Ignores those {@code tombstones} that precede the snapshot, or are of other topics than it.
+     * Ignores those {@code erasures} that precede the snapshot.
      *
-     * @param inputRanges the offsets after the snapshot in each partition of the task's one mirrored input, its own one first
+     * @param inputRanges the offsets after the snapshot in each mirrored input partition of {@code task}
      */
     MirroredErasures(
-            DamagedLog log,
-            Collection<Erasure> tombstones,
+            int task,
+            List<StoredErasure> erasures,
             InputProgress snapshotProgress,
-            Map<TopicPartition, OffsetRange> inputRanges,
-            TopicPartition imports) {
-        this.log = log;
+            Map<TopicPartition, OffsetRange> inputRanges) {
+        this.task = task;
         this.snapshotProgress = snapshotProgress;
-        this.inputRanges = inputRanges;
-        this.imports = imports;
-        ownInput = inputRanges.keySet().iterator().next();
         inputRanges.forEach((input, range) -> {
             offsets.put(input, range.start());
-            sourceOffsets.put(input, FormerPositions.getOffset(snapshotProgress, log.getName(input)));
+            sourcePositions.put(
+                    input,
+                    new Erasure.Position(
+                            getSnapshotTopicId(input),
+                            FormerPositions.getOffset(snapshotProgress, InputNames.formatName(input, task))));
         });
-        tombstones.stream()
-                .filter(this::followsSnapshot)
-                .sorted(Comparator.comparingLong(tombstone -> inputRanges.keySet().stream()
-                        .mapToLong(input -> getSourceOffset(tombstone, input))
-                        .sum()))
+        erasures.stream()
+                .filter(erasure -> erasure.partition() == task && followsSnapshot(erasure.tombstone()))
+                .sorted(Comparator.comparing((StoredErasure erasure) -> !hasSnapshotTopics(erasure.tombstone()))
+                        .thenComparingLong(erasure -> erasure.tombstone().streamTimeMs())
+                        .thenComparingLong(erasure -> offsets.keySet().stream()
+                                .mapToLong(input ->
+                                        getPosition(erasure.tombstone(), input).offset())
+                                .sum()))
                 .forEach(unlocated::add);
     }
 
+    private UUID getSnapshotTopicId(TopicPartition input) {
+        return snapshotProgress.topicIds().getOrDefault(input.topic(), new UUID(0, 0));
+    }
+
+    private boolean hasSnapshotTopics(Erasure tombstone) {
+        return offsets.keySet().stream()
+                .allMatch(input -> getPosition(tombstone, input).topicId().equals(getSnapshotTopicId(input)));
+    }
+
     private boolean followsSnapshot(Erasure tombstone) {
-        Erasure.Position own = tombstone.positions().get(log.getName(ownInput));
-        return own != null
-                && own.topicId().equals(snapshotProgress.topicIds().get(ownInput.topic()))
-                && sourceOffsets.entrySet().stream()
-                        .allMatch(start -> getSourceOffset(tombstone, start.getKey()) >= start.getValue());
+        return hasSnapshotTopics(tombstone)
+                ? offsets.keySet().stream().allMatch(input -> getDistance(tombstone, input) >= 0)
+                : tombstone.streamTimeMs() >= snapshotProgress.streamTimeMs();
     }
 
-    private long getSourceOffset(Erasure tombstone, TopicPartition input) {
-        Erasure.Position position = tombstone.positions().get(log.getName(input));
-        return position == null ? 0 : position.offset();
+    private Erasure.Position getPosition(Erasure tombstone, TopicPartition input) {
+        return tombstone
+                .positions()
+                .getOrDefault(InputNames.formatName(input, task), new Erasure.Position(getSnapshotTopicId(input), 0));
     }
 
-    /** Pairs the results in {@code range} of {@code output} with the first records of the input, as the replay will. Blocks. */
-    void visitReplay(
-            ResultFormat format, TopicPartition output, OffsetRange range, long replayEndOffset, long importOffset) {
-        if (unlocated.isEmpty()) {
-            return;
-        }
-        try (RecordScanner results = new RecordScanner(log, output, range.start(), range.end());
+    private long getDistance(Erasure tombstone, TopicPartition input) {
+        return getPosition(tombstone, input).offset()
+                - Objects.requireNonNull(sourcePositions.get(input)).offset();
+    }
+
+    /** Locates the tombstones that precede a result in {@code output} from {@code startOffset} on. Blocks. */
+    void visitResults(
+            DamagedLog log,
+            ResultFormat format,
+            TopicPartition output,
+            long startOffset,
+            MirroredResults.Pairing pairing) {
+        var own = offsets.entrySet().iterator().next();
+        try (RecordScanner results = new RecordScanner(
+                        log, output, startOffset, pairing.importedRange().end());
                 RecordScanner inputs =
-                        new RecordScanner(log, ownInput, offsets.getOrDefault(ownInput, 0L), replayEndOffset)) {
+                        new RecordScanner(log, own.getKey(), own.getValue(), pairing.replayEndOffset())) {
+            long importIndex = 0;
             while (!unlocated.isEmpty() && results.advance()) {
                 RecordSummary result = TaskResults.parseResult(format, results.copyRecord());
-                if (result != null && inputs.advance()) {
-                    visitResult(result, () -> importOffset);
-                    offsets.put(ownInput, inputs.getOffset() + 1);
+                if (result == null) {
+                    continue;
+                }
+                TopicPartition input = new TopicPartition(own.getKey().topic(), result.inputPartition());
+                if (results.getOffset() >= pairing.importedRange().start()) {
+                    visitResult(input, result.inputOffset(), importIndex++);
+                } else if (inputs.advance()) {
+                    visitResult(input, result.inputOffset(), importIndex);
+                    own.setValue(inputs.getOffset() + 1);
                 }
             }
         }
     }
 
-    /** {@code importOffset} gives the offset of the first import that does not precede {@code result}. */
-    void visitResult(RecordSummary result, LongSupplier importOffset) {
-        TopicPartition input = new TopicPartition(ownInput.topic(), result.inputPartition());
-        while (!unlocated.isEmpty() && result.inputOffset() >= getSourceOffset(unlocated.element(), input)) {
-            located.add(createTombstone(unlocated.remove(), offsets, importOffset.getAsLong()));
+    private void visitResult(TopicPartition input, long inputOffset, long importIndex) {
+        while (!unlocated.isEmpty()
+                && hasSnapshotTopics(unlocated.element().tombstone())
+                && inputOffset
+                        >= getPosition(unlocated.element().tombstone(), input).offset()) {
+            located.add(new Located(unlocated.remove().tombstone(), Map.copyOf(offsets), importIndex));
+            importOffsets.put(importIndex, -1L);
         }
-        sourceOffsets.put(input, result.inputOffset() + 1);
+        sourcePositions.put(input, new Erasure.Position(getSnapshotTopicId(input), inputOffset + 1));
     }
 
     /**
-     * Returns the tombstones with this cluster's positions. Those that follow all results lie among the records without a result.
-     * Blocks.
+     * Locates the other tombstones, which lie among the records without a result, and returns the losses. Blocks.
      *
      * @param skippedRanges the records whose results are imported
      */
-    List<Erasure> listTombstones(Map<TopicPartition, List<OffsetRange>> skippedRanges, long importEndOffset) {
-        for (TopicPartition input : inputRanges.keySet()) {
-            locateInTail(input, skippedRanges.getOrDefault(input, List.of()));
+    List<Loss> locateRemaining(
+            DamagedLog log, InputWriters writers, Map<TopicPartition, List<OffsetRange>> skippedRanges) {
+        if (unlocated.isEmpty()) {
+            return List.of();
         }
-        unlocated.forEach(tombstone -> located.add(
-                createTombstone(tombstone, tailOffsets.getOrDefault(tombstone.id(), Map.of()), importEndOffset)));
-        unlocated.clear();
-        return located;
+        Map<TopicPartition, ErasureSearch> searches = new LinkedHashMap<>();
+        offsets.forEach((input, offset) -> searches.put(
+                input,
+                new ErasureSearch(
+                        log,
+                        input,
+                        offset,
+                        snapshotProgress.streamTimeMs(),
+                        writers.listMirrorIds(input, offset),
+                        skippedRanges.getOrDefault(input, List.of()))));
+        while (!unlocated.isEmpty()) {
+            StoredErasure erasure = unlocated.remove();
+            Map<TopicPartition, Long> found = new HashMap<>();
+            searches.forEach((input, search) -> found.put(input, findOffset(search, erasure, input)));
+            located.add(new Located(erasure.tombstone(), found, Long.MAX_VALUE));
+        }
+        return searches.values().stream()
+                .flatMap(search -> search.findLoss().stream())
+                .toList();
+    }
+
+    private long findOffset(ErasureSearch search, StoredErasure erasure, TopicPartition input) {
+        Erasure.Position position = getPosition(erasure.tombstone(), input);
+        Erasure.Position previous = Objects.requireNonNull(sourcePositions.put(input, position));
+        return search.findOffset(
+                position.topicId().equals(previous.topicId())
+                        ? Math.max(0, position.offset() - previous.offset())
+                        : ErasureSearch.UNKNOWN,
+                erasure.tombstone().streamTimeMs(),
+                erasure.findTail(input));
+    }
+
+    /** Returns whether an erasure directly precedes the imported result {@code importIndex}. */
+    boolean precedesImport(long importIndex) {
+        return importOffsets.containsKey(importIndex);
+    }
+
+    void setImportOffset(long importIndex, long offset) {
+        importOffsets.put(importIndex, offset);
     }
 
     /**
-     * The other cluster's offsets limit the number of records before a tombstone. Transaction markers also take offsets there, so
-     * the first record after its stream time is a second limit.
+     * Writes the tombstones with this cluster's positions to the control topic. Blocks.
+     *
+     * @param start the task's progress on this cluster, which applies to an input that is not mirrored
+     * @param imports null unless the task compares its results
      */
-    private void locateInTail(TopicPartition input, List<OffsetRange> skipped) {
-        if (unlocated.isEmpty()) {
-            return;
-        }
-        long endOffset = Objects.requireNonNull(inputRanges.get(input)).end();
-        long sourceOffset = sourceOffsets.getOrDefault(input, 0L);
-        Deque<OffsetRange> ranges = new ArrayDeque<>(skipped);
-        Deque<Erasure> remaining = new ArrayDeque<>(unlocated);
-        try (RecordScanner records = new RecordScanner(log, input, offsets.getOrDefault(input, 0L), endOffset)) {
-            while (!remaining.isEmpty() && records.advance()) {
-                long offset = records.getOffset();
-                while (!ranges.isEmpty() && ranges.element().end() <= offset) {
-                    ranges.remove();
-                }
-                if (!ranges.isEmpty() && ranges.element().start() <= offset) {
-                    continue;
-                }
-                long timestampMs = records.copyRecord().timestamp();
-                while (!remaining.isEmpty()
-                        && (sourceOffset >= getSourceOffset(remaining.element(), input)
-                                || timestampMs > remaining.element().streamTimeMs())) {
-                    setTailOffset(remaining.remove(), input, offset);
-                }
-                sourceOffset++;
-            }
-        }
-        remaining.forEach(tombstone -> setTailOffset(tombstone, input, endOffset));
-    }
-
-    private void setTailOffset(Erasure tombstone, TopicPartition input, long offset) {
-        tailOffsets.computeIfAbsent(tombstone.id(), absent -> new HashMap<>()).put(input, offset);
-    }
-
-    private Erasure createTombstone(Erasure source, Map<TopicPartition, Long> inputOffsets, long importOffset) {
-        SortedMap<String, Erasure.Position> positions = new TreeMap<>();
-        inputOffsets.forEach((input, offset) ->
-                positions.put(log.getName(input), new Erasure.Position(log.getTopicId(input.topic()), offset)));
-        positions.put(log.getName(imports), new Erasure.Position(log.getTopicId(imports.topic()), importOffset));
-        return new Erasure(source.id(), source.subjectHash(), positions, source.streamTimeMs());
+    void writeTombstones(DamagedLog log, InputProgress start, @Nullable TopicPartition imports, long importEndOffset) {
+        located.stream()
+                .map(erasure -> {
+                    SortedMap<String, Erasure.Position> positions = new TreeMap<>();
+                    erasure.source.positions().keySet().stream()
+                            .filter(name ->
+                                    !log.isRemoved(name) && start.positions().containsKey(name))
+                            .forEach(name -> positions.put(
+                                    name,
+                                    new Erasure.Position(
+                                            log.getTopicId(name), FormerPositions.getOffset(start, name))));
+                    erasure.offsets.forEach((input, offset) -> positions.put(
+                            log.getName(input), new Erasure.Position(log.getTopicId(input.topic()), offset)));
+                    if (imports != null) {
+                        long offset = importOffsets.getOrDefault(erasure.importIndex, -1L);
+                        positions.put(
+                                log.getName(imports),
+                                new Erasure.Position(
+                                        log.getTopicId(imports.topic()), offset < 0 ? importEndOffset : offset));
+                    }
+                    return log.getControlWriter()
+                            .append(new ControlRecord.CommittedErasure(task, erasure.source.withPositions(positions)));
+                })
+                .toList()
+                .forEach(log::readBack);
     }
 }

@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.control.ControlRecord;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.execution.ReplayExpectation;
@@ -8,13 +7,10 @@ import dev.attest.execution.SkippedInput;
 import dev.attest.log.AppendResult;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
-import dev.attest.program.Erasure;
 import dev.attest.snapshot.StoredErasure;
 import dev.attest.snapshot.StoredSnapshot;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +42,7 @@ final class MirroredTask {
     private final boolean isLocated;
     private final Map<TopicPartition, Long> outputEnds = new HashMap<>();
     private final List<Loss> losses = new ArrayList<>();
+    private final MirroredErasures erasures;
     private MirroredResults.@Nullable Pairing pairing;
 
     /** With a {@link #pairing}, the offset in the output that follows the snapshot. */
@@ -55,12 +52,14 @@ final class MirroredTask {
      * Selects the newest of {@code snapshots} that the mirror has reached in every topic. Blocks.
      *
      * @param snapshots of one changelog, newest first. At least one {@link MirroredSnapshot#isLive is live}
+     * @param erasures the stored tombstones of the application
      * @param latestProgress gives the last progress of a snapshot's task that the store shows, even in an incomplete snapshot
      * @param isIntact reads a snapshot's objects if that is due
      */
     static Optional<MirroredTask> planTask(
             DamagedLog log,
             List<MirroredSnapshot> snapshots,
+            List<StoredErasure> erasures,
             Function<StoredSnapshot, Optional<InputProgress>> latestProgress,
             Predicate<StoredSnapshot> isIntact) {
         List<MirroredSnapshot> live =
@@ -85,18 +84,24 @@ final class MirroredTask {
                                 : live)
                         .stream().filter(hasInputs.and(isUsable)).findFirst())
                 .or(() -> live.stream().filter(isUsable).findFirst())
-                .map(selected ->
-                        new MirroredTask(log, selected, latestProgress.apply(selected.getSnapshot()), outputs));
+                .map(selected -> new MirroredTask(
+                        log, selected, erasures, latestProgress.apply(selected.getSnapshot()), outputs));
     }
 
     private MirroredTask(
-            DamagedLog log, MirroredSnapshot selected, Optional<InputProgress> newest, List<TopicPartition> outputs) {
+            DamagedLog log,
+            MirroredSnapshot selected,
+            List<StoredErasure> stored,
+            Optional<InputProgress> newest,
+            List<TopicPartition> outputs) {
         selected.requireRestorable();
         snapshot = selected.getSnapshot();
         partition = snapshot.task().partition();
         managedInputs = selected.listManagedInputs();
         inputRanges = selected.listInputRanges();
         isLocated = selected.isLocated(selected.listInputs());
+        // The move of an input that is not located gives the tombstones their positions.
+        erasures = new MirroredErasures(partition, isLocated ? stored : List.of(), selected.getProgress(), inputRanges);
         checkImports(log, selected.getProgress(), newest);
         if (!isLocated) {
             addLoss(
@@ -115,6 +120,8 @@ final class MirroredTask {
         } else {
             compareResults(log, selected, outputs);
         }
+        losses.addAll(erasures.locateRemaining(
+                log, selected.getWriters(), pairing == null ? Map.of() : pairing.skippedRanges()));
         List<TopicPartition> expired = Stream.concat(selected.listInputs().stream(), outputs.stream())
                 .filter(selected::mayLackLaterRecords)
                 .toList();
@@ -195,6 +202,7 @@ final class MirroredTask {
             pairing = results.getPairing();
             outputStartOffset =
                     Objects.requireNonNull(ranges.get(outputs.get(0))).start();
+            erasures.visitResults(log, format, outputs.get(0), outputStartOffset, pairing);
             losses.addAll(results.listLosses());
         } else if (outputs.size() < selected.listOutputs().size()) {
             addLoss(
@@ -266,30 +274,11 @@ final class MirroredTask {
             progress =
                     movePosition(log, progress, range.getKey(), range.getValue().start());
         }
-        return pairing == null ? progress : addResults(log, progress, pairing);
-    }
-
-    /** Returns the task's tombstones with the other cluster's offsets, which an interrupted command has replaced in the control topic. */
-    private List<Erasure> listSourceTombstones(DamagedLog log, TopicPartition imports) {
-        List<Erasure> tombstones = new ArrayList<>();
-        for (Erasure tombstone :
-                log.getControl().getErasures().getTombstones(partition).values()) {
-            Erasure.Position position = tombstone.positions().get(log.getName(imports));
-            try {
-                tombstones.add(
-                        position == null || !position.topicId().equals(log.getTopicId(imports.topic()))
-                                ? tombstone
-                                : StoredErasure.readErasure(
-                                                snapshot.task().objects().store(),
-                                                log.getTopics().applicationId(),
-                                                tombstone.id(),
-                                                partition)
-                                        .tombstone());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        if (pairing == null) {
+            erasures.writeTombstones(log, progress, null, 0);
+            return progress;
         }
-        return tombstones;
+        return addResults(log, progress, pairing);
     }
 
     private static InputProgress movePosition(
@@ -314,20 +303,9 @@ final class MirroredTask {
         TopicPartition imports = Objects.requireNonNull(TaskImports.findImports(log, partition, located))
                 .partition();
         long importStart = FormerPositions.getOffset(located, imports.topic());
-        var erasures = new MirroredErasures(
-                log, listSourceTombstones(log, imports), snapshot.getCommit().progress(), inputRanges, imports);
-        erasures.visitReplay(
-                format,
-                output,
-                new OffsetRange(outputStartOffset, results.importedRange().start()),
-                results.replayEndOffset(),
-                importStart);
         long importEnd = Math.max(importStart, appendImports(log, format, output, results, imports, erasures));
-        erasures.listTombstones(results.skippedRanges(), importEnd).stream()
-                .map(tombstone ->
-                        log.getControlWriter().append(new ControlRecord.CommittedErasure(partition, tombstone)))
-                .toList()
-                .forEach(log::readBack);
+        erasures.writeTombstones(log, located, imports, importEnd);
+
         TopicPartition input = inputRanges.keySet().iterator().next();
         long startOffset = FormerPositions.getOffset(located, input.topic());
         InputProgress progress = ReplayExpectation.replaceAttribute(
@@ -396,6 +374,7 @@ final class MirroredTask {
         Deque<CompletableFuture<AppendResult>> appends = new ArrayDeque<>();
         try (RecordScanner results = new RecordScanner(log, output, range.start(), range.end());
                 SkippedRecords inputs = new SkippedRecords(log, format, pairing.skippedRanges())) {
+            long importIndex = 0;
             while (results.advance()) {
                 ConsumerRecord<byte[], byte[]> result = results.copyRecord();
                 RecordSummary summary = TaskResults.parseResult(format, result);
@@ -410,10 +389,13 @@ final class MirroredTask {
                                 format.imports()
                                         .resultEncoder()
                                         .encodeResult(result.key(), result.value(), inputs.takeValue(summary))));
-                erasures.visitResult(
-                        summary,
-                        () -> log.waitForResult("an append to " + imports, appends.getLast())
-                                .offset());
+                if (erasures.precedesImport(importIndex)) {
+                    erasures.setImportOffset(
+                            importIndex,
+                            log.waitForResult("an append to " + imports, appends.getLast())
+                                    .offset());
+                }
+                importIndex++;
                 if (appends.size() > MAX_PENDING_APPEND_COUNT) {
                     var unused = log.waitForResult("an append to " + imports, appends.remove());
                 }

@@ -38,6 +38,7 @@ final class PositionPlan {
     private final boolean hasDiverged;
     private final boolean isUncertain;
     private final boolean wasMoved;
+    private final MovedErasures erasures;
     private InputProgress progress;
     private boolean isMoved;
     private @Nullable Rewind rewind;
@@ -48,6 +49,7 @@ final class PositionPlan {
         this.partition = partition;
         this.last = last;
         this.policy = policy;
+        erasures = new MovedErasures(log, partition, policy);
         progress = MoveInput.addUnreadPartitions(log, partition, FormerPositions.getProgress(log, partition, last));
         removeDeletedPartitions();
         hasDiverged = !log.findLaterPublishedOffsets(partition, progress).isEmpty()
@@ -110,6 +112,7 @@ final class PositionPlan {
         }
         TopicPartition input = InputNames.parseName(topic, partition);
         boolean isFormer = FormerPositions.isFormer(position);
+        erasures.recordMove(topic, position, target, keepsOffsets);
         if (FormerPositions.isUndecided(position)) {
             checkImportOffset(input, target.offset(), keepsOffsets);
             if (!keepsOffsets && target.equals(InputProbe.getStart(log, input)) && log.isNamedAction()) {
@@ -1029,6 +1032,7 @@ final class PositionPlan {
             }
         };
         Rewind planned = rewind;
+        erasures.addStep(planned == null ? last.progress() : planned.getProgress(), progress);
         if (planned == null) {
             MoveInput.commitProgress(log, partition, last, progress, preparation);
             new AddedInputIds(log, partition, last).recordCurrentIds(progress);

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -74,9 +75,23 @@ final class RecordedStores {
         }
         SnapshotLineage.addTombstones(
                 log,
-                erasures,
-                ids,
+                erasures.stream()
+                        .filter(erasure -> ids.contains(erasure.changelogId()))
+                        .toList(),
                 states.stream().map(state -> state.identity().partition()).toList());
+    }
+
+    /** Returns nothing if no store that can be read has that tombstone. Blocks. */
+    Optional<StoredErasure> findErasure(UUID id, int task) {
+        for (String uri : uris) {
+            try {
+                return Optional.of(StoredErasure.readErasure(
+                        service.getStore(URI.create(uri)), log.getTopics().applicationId(), id, task));
+            } catch (IOException | IllegalArgumentException e) {
+                log.printLine("Cannot read the erasure " + id + " in " + uri + ": " + e.getMessage());
+            }
+        }
+        return Optional.empty();
     }
 
     /** Adds a loss for each store that cannot be read. */

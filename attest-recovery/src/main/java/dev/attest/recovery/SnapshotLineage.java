@@ -1,7 +1,6 @@
 package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
-import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;
 import dev.attest.snapshot.StoredChangelog;
@@ -25,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changelogs in a store that are this application's history: the current one and its predecessors. A restore uses the
@@ -49,6 +49,8 @@ final class SnapshotLineage {
 
     /** Whether the store has changelogs that can precede the oldest of {@link #predecessors}. */
     private boolean isUndecided;
+
+    private @Nullable List<StoredErasure> storedErasures;
 
     /** {@code isFailover} is the operator's statement, after which each task's first commit is awaited. Blocks. */
     SnapshotLineage(DamagedLog log, SnapshotSource source, boolean isFailover) {
@@ -252,7 +254,24 @@ final class SnapshotLineage {
 
     /** Adds the steps that must precede the adoption of a snapshot by each of the halted or waiting {@code tasks}. */
     void addSteps(List<Integer> tasks) {
-        List<StoredErasure> erasures = readErasures(log, source.store());
+        listReplacedIds().stream()
+                .filter(id -> !log.getControl().getReplacedChangelogs().contains(id))
+                .forEach(id -> log.addAppend(
+                        "let the workers set aside their copies of the former changelog " + id,
+                        new ControlRecord.ReplacedChangelog(id)));
+        addTombstones(log, listErasures(), tasks);
+    }
+
+    /** Returns the stored tombstones of the lineage. Blocks. */
+    List<StoredErasure> listErasures() {
+        Set<UUID> ids = listReplacedIds();
+        return readErasures().stream()
+                .filter(erasure -> erasure.changelogId().equals(currentId) || ids.contains(erasure.changelogId()))
+                .toList();
+    }
+
+    private Set<UUID> listReplacedIds() {
+        List<StoredErasure> erasures = readErasures();
         // A command that is repeated after the first of these records derives the others from it.
         Set<UUID> ids = new LinkedHashSet<>();
         predecessors.forEach(changelog -> ids.add(changelog.id()));
@@ -268,13 +287,7 @@ final class SnapshotLineage {
                                     .noneMatch(changelog -> changelog.id().equals(erasure.changelogId())))
                     .forEach(erasure -> ids.add(erasure.changelogId()));
         }
-        ids.stream()
-                .filter(id -> !log.getControl().getReplacedChangelogs().contains(id))
-                .forEach(id -> log.addAppend(
-                        "let the workers set aside their copies of the former changelog " + id,
-                        new ControlRecord.ReplacedChangelog(id)));
-        ids.add(currentId);
-        addTombstones(log, erasures, ids, tasks);
+        return ids;
     }
 
     /** Returns the changelogs on other clusters than that of {@code head} and the one that has taken over from it. Blocks. */
@@ -290,22 +303,23 @@ final class SnapshotLineage {
         }
     }
 
-    /** Blocks. */
-    static List<StoredErasure> readErasures(DamagedLog log, ObjectStore store) {
+    private List<StoredErasure> readErasures() {
         try {
-            return StoredErasure.readAll(store, log.getTopics().applicationId());
+            if (storedErasures == null) {
+                storedErasures =
+                        StoredErasure.readAll(source.store(), log.getTopics().applicationId());
+            }
+            return storedErasures;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** Adds a step that copies those {@code erasures} of {@code tasks} and {@code changelogIds} that the control topic lacks. */
-    static void addTombstones(
-            DamagedLog log, List<StoredErasure> erasures, Set<UUID> changelogIds, List<Integer> tasks) {
+    /** Adds a step that copies those {@code erasures} of {@code tasks} that the control topic lacks. */
+    static void addTombstones(DamagedLog log, List<StoredErasure> erasures, List<Integer> tasks) {
         Set<Integer> partitions = Set.copyOf(tasks);
         List<StoredErasure> missing = erasures.stream()
-                .filter(erasure -> changelogIds.contains(erasure.changelogId())
-                        && partitions.contains(erasure.partition())
+                .filter(erasure -> partitions.contains(erasure.partition())
                         && !log.getControl()
                                 .getErasures()
                                 .getTombstones(erasure.partition())

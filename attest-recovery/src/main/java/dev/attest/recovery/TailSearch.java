@@ -71,7 +71,12 @@ record TailSearch(DamagedLog log, TopicPartition partition, OffsetRange range, R
         AtomicReference<@Nullable RecordTail> earlier = new AtomicReference<>();
         try (LogReader reader = log.getSource().getLog().openReader(LogReader.Purpose.INPUT);
                 TailReader tailReader = new TailReader(
-                        log.getSource().getLog(), reader, partition, anchorOffset, log.getScheduling())) {
+                        log.getSource().getLog(),
+                        reader,
+                        partition,
+                        anchorOffset,
+                        tail.hashes().size(),
+                        log.getScheduling())) {
             log.waitUntil("the records before offset " + anchorOffset + " of " + partition, () -> {
                 earlier.set(tailReader.pollTail());
                 return earlier.get() != null;

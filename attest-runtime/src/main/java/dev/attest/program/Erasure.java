@@ -24,6 +24,10 @@ public record Erasure(UUID id, String subjectHash, SortedMap<String, Position> p
         return new Erasure(id, subjectHash, Collections.emptySortedMap(), Long.MAX_VALUE);
     }
 
+    public Erasure withPositions(SortedMap<String, Position> replacement) {
+        return new Erasure(id, subjectHash, replacement, streamTimeMs);
+    }
+
     /** Returns the SHA-256 of the application ID, a zero byte and {@code subject}, in hexadecimal. */
     public static String hashSubject(String applicationId, byte[] subject) {
         try {

@@ -355,7 +355,7 @@ public final class SnapshotWriter implements AutoCloseable {
         }
         if (logged != null) {
             lookup = null;
-            tails = new TailCollector(changelog.log(), tailEnds, scheduling);
+            tails = new TailCollector(changelog.log(), tailEnds, RecordTail.MAX_RECORD_COUNT, scheduling);
             step = Step.TAILS;
         } else if (scheduling.getNowMs() > lookupDeadlineMs) {
             fail("the changelog has not returned its commit within " + LOOKUP_TIMEOUT_MS + " ms");

@@ -11,7 +11,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads the tails of one snapshot. It omits one that Kafka does not return, so that the snapshot still serves its own cluster. */
+/** Reads the tails of one snapshot or erasure. It omits one that Kafka does not return, because only another topic needs it. */
 final class TailCollector implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TailCollector.class);
     private static final long TIMEOUT_MS = 30_000;
@@ -22,12 +22,12 @@ final class TailCollector implements AutoCloseable {
     private final SortedMap<String, RecordTail> tails = new TreeMap<>();
     private final long deadlineMs;
 
-    TailCollector(Log log, Map<TopicPartition, Long> endOffsets, Scheduling scheduling) {
+    TailCollector(Log log, Map<TopicPartition, Long> endOffsets, int recordCount, Scheduling scheduling) {
         this.scheduling = scheduling;
         reader = log.openReader(LogReader.Purpose.INPUT);
         deadlineMs = scheduling.getNowMs() + TIMEOUT_MS;
         endOffsets.forEach((partition, endOffset) -> pendingReaders.put(
-                partition.toString(), new TailReader(log, reader, partition, endOffset, scheduling)));
+                partition.toString(), new TailReader(log, reader, partition, endOffset, recordCount, scheduling)));
     }
 
     /** Returns whether {@link #getTails} is complete. */
@@ -50,7 +50,7 @@ final class TailCollector implements AutoCloseable {
             failure = Job.describeFailure(e);
         }
         LOGGER.warn(
-                "The next snapshot cannot be located in a mirror of {}, whose read has failed: {}",
+                "The next snapshot or erasure cannot be located in a mirror of {}, whose read has failed: {}",
                 partitionName,
                 failure);
         tailReader.close();

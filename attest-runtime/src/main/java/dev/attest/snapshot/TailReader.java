@@ -22,17 +22,26 @@ public final class TailReader implements AutoCloseable {
     private final LogReader reader;
     private final TopicPartition partition;
     private final long endOffset;
+    private final int recordCount;
     private final Scheduling scheduling;
     private final Request<OffsetRange> offsets;
     private final List<HashedRecord> tail = new ArrayList<>();
     private @Nullable Cursor cursor;
-    private long span = 2 * RecordTail.MAX_RECORD_COUNT;
+    private long span;
     private long rangeStart;
     private long rangeEnd;
     private int rangeRecordCount;
 
     /** {@code reader} has no cursor on {@code partition}. */
-    public TailReader(Log log, LogReader reader, TopicPartition partition, long endOffset, Scheduling scheduling) {
+    public TailReader(
+            Log log,
+            LogReader reader,
+            TopicPartition partition,
+            long endOffset,
+            int recordCount,
+            Scheduling scheduling) {
+        this.recordCount = recordCount;
+        span = 2L * recordCount;
         this.reader = reader;
         this.partition = partition;
         this.endOffset = endOffset;
@@ -47,8 +56,7 @@ public final class TailReader implements AutoCloseable {
             return null;
         }
         if (cursor == null) {
-            if (tail.size() >= RecordTail.MAX_RECORD_COUNT
-                    || rangeStart <= offsets.getResult().start()) {
+            if (tail.size() >= recordCount || rangeStart <= offsets.getResult().start()) {
                 return createTail();
             }
             rangeEnd = rangeStart;
@@ -81,7 +89,7 @@ public final class TailReader implements AutoCloseable {
     }
 
     private RecordTail createTail() {
-        List<HashedRecord> last = tail.subList(Math.max(0, tail.size() - RecordTail.MAX_RECORD_COUNT), tail.size());
+        List<HashedRecord> last = tail.subList(Math.max(0, tail.size() - recordCount), tail.size());
         return new RecordTail(
                 last.stream().map(HashedRecord::hash).toList(),
                 last.size() < tail.size() ? last.get(0).offset() : rangeStart,

@@ -611,6 +611,7 @@ final class ActiveTask implements Participant {
         isAbandoned = true;
         repair.close();
         snapshots.close();
+        erasures.close();
         migration.close();
         chainMonitor.close();
         execution.close();

@@ -10,6 +10,8 @@ import dev.attest.execution.PartialErasures;
 import dev.attest.program.Erasure;
 import dev.attest.program.ErasureQueue;
 import dev.attest.runtime.Request;
+import dev.attest.snapshot.ErasureTails;
+import dev.attest.snapshot.RecordTail;
 import dev.attest.snapshot.StoredErasure;
 import dev.attest.store.CommitField;
 import dev.attest.store.CommitPoint;
@@ -20,7 +22,9 @@ import dev.attest.store.TaskStore;
 import java.net.URI;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -43,9 +47,11 @@ final class TaskErasures {
     private final TaskStore store;
     private final ErasureQueue queue;
     private final ErasureRewrite rewrite;
+    private final ErasureTails tails;
     private final WorkerContext context;
     private final TaskHost host;
     private final ControlView control;
+    private final ControlWriter writer;
 
     /** The worker's snapshot store, or else the one that has the task's snapshots. */
     private final @Nullable URI storeUri;
@@ -80,12 +86,14 @@ final class TaskErasures {
         this.context = context;
         this.host = host;
         control = context.ownership().control();
+        writer = new ControlWriter(context.log(), context.program().getTopics().getControl());
         SnapshotCatalog catalog = progress.findField(SnapshotCatalog.FIELD);
         URI ownUri = context.snapshots().getSettings().store();
         rewrite = new ErasureRewrite(context.settings().truncationDelayMs(), ownUri, host.getNowMs());
         storeUri = ownUri != null || catalog == null
                 ? ownUri
                 : URI.create(catalog.location().uri());
+        tails = new ErasureTails(context.log(), partition, host);
         Applied applied = progress.findField(FIELD);
         sealed = applied == null ? List.of() : applied.outcomes();
         committed = sealed;
@@ -141,15 +149,14 @@ final class TaskErasures {
         if (publication == null || (publication.poll() && publication.getResult() < control.getPosition())) {
             publishing.forEach(tombstone -> unstoredIds.remove(tombstone.id()));
             publishing = List.of();
-            publication = startPublication(erasures);
-            handledVersion = publication == null ? version : -1;
+            List<Erasure> unpublished = listUnpublished(erasures);
+            publication = unpublished.isEmpty() ? startReport(erasures) : startPublication(unpublished);
+            handledVersion = publication == null && unpublished.isEmpty() ? version : -1;
         }
     }
 
-    private @Nullable Request<Long> startPublication(Erasures erasures) {
-        ControlWriter writer =
-                new ControlWriter(context.log(), context.program().getTopics().getControl());
-        List<Erasure> unpublished = Stream.concat(
+    private List<Erasure> listUnpublished(Erasures erasures) {
+        return Stream.concat(
                         committed.stream()
                                 .filter(outcome -> !isPublished(outcome, erasures))
                                 .map(outcome -> outcome.tombstone().orElseThrow()),
@@ -158,16 +165,30 @@ final class TaskErasures {
                                         !erasures.getTombstones(partition).containsKey(tombstone.id())))
                 .limit(MAX_PUBLICATION_COUNT)
                 .toList();
-        if (!unpublished.isEmpty()) {
-            publishing = unpublished;
-            return new Request<>(
-                    "publish the erasures of task " + partition,
-                    host,
-                    () -> unpublished.stream()
-                            .map(tombstone -> publishTombstone(tombstone, writer))
-                            .reduce((first, second) -> first.thenCombine(second, Math::max))
-                            .orElseThrow());
+    }
+
+    /** Returns null while it reads the tails, which all tombstones of one publication share. */
+    private @Nullable Request<Long> startPublication(List<Erasure> unpublished) {
+        Erasure first = unpublished.get(0);
+        boolean needsTails = storeUri != null && !lostTombstones.contains(first);
+        SortedMap<String, RecordTail> read = needsTails ? tails.pollTails(first) : null;
+        if (needsTails && read == null) {
+            return null;
         }
+        List<Erasure> batch = unpublished.stream()
+                .takeWhile(tombstone -> !needsTails || tombstone.positions().equals(first.positions()))
+                .toList();
+        publishing = batch;
+        return new Request<>(
+                "publish the erasures of task " + partition,
+                host,
+                () -> batch.stream()
+                        .map(tombstone -> publishTombstone(tombstone, read))
+                        .reduce((earlier, later) -> earlier.thenCombine(later, Math::max))
+                        .orElseThrow());
+    }
+
+    private @Nullable Request<Long> startReport(Erasures erasures) {
         Set<UUID> committedIds =
                 committed.stream().map(ErasureQueue.Outcome::id).collect(Collectors.toSet());
         List<UUID> requestIds = erasures.listRequests().stream()
@@ -182,7 +203,7 @@ final class TaskErasures {
                         () -> writer.append(new ControlRecord.ErasureReport(partition, requestIds)));
     }
 
-    private CompletableFuture<Long> publishTombstone(Erasure tombstone, ControlWriter writer) {
+    private CompletableFuture<Long> publishTombstone(Erasure tombstone, @Nullable SortedMap<String, RecordTail> read) {
         CompletableFuture<?> write = storeUri == null
                 ? CompletableFuture.completedFuture(true)
                 : new StoredErasure(
@@ -191,7 +212,8 @@ final class TaskErasures {
                                 context.monitor().getChangelog().id(),
                                 control.getReplacedChangelogs().stream()
                                         .sorted()
-                                        .toList())
+                                        .toList(),
+                                Optional.ofNullable(read))
                         .writeTo(
                                 context.snapshots(),
                                 storeUri,
@@ -252,5 +274,9 @@ final class TaskErasures {
             handledVersion = -1;
             host.scheduleStep(0);
         }
+    }
+
+    void close() {
+        tails.close();
     }
 }

@@ -2,17 +2,24 @@ package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.backup.ErasureSteps;
-import dev.attest.faults.KnownBug;
+import dev.attest.objectstore.ObjectContent;
+import dev.attest.objectstore.ObjectStore;
+import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.snapshot.StoredErasure;
+import dev.attest.store.io.RecordCodec;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failover repeats an erasure that follows the last snapshot between the same payments. */
 class FailoverErasureTest extends RegionTestBase {
@@ -112,8 +119,16 @@ class FailoverErasureTest extends RegionTestBase {
 
     /** The markers make the source's offsets too high a limit for the records before the erasure. */
     @Test
-    @KnownBug("the total of the late payment")
     void latePaymentWithoutAMirroredResultSurvivesAfterTransactions() {
+        eraseBetweenLatePayments();
+        run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
+        run.target.isMirrorFirst = true;
+        restoreTasks();
+
+        assertThat(readNextResult("EUR")).as("the total of the late payment").contains("\"total_minor\":2,");
+    }
+
+    private void eraseBetweenLatePayments() {
         mirrorLastSnapshot();
         var transaction = run.source.getCluster().beginTransaction();
         transaction.append(createPayment("EUR"));
@@ -121,10 +136,38 @@ class FailoverErasureTest extends RegionTestBase {
         eraseMerchant();
         sendPayments(run.source, 1, "EUR");
         run.source.stopWorkers();
-        run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
-        run.target.isMirrorFirst = true;
+    }
+
+    /** The mirror ends before the erasure. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void latePaymentOnTheSecondClusterSurvives(int mirroredCount) {
+        eraseBetweenLatePayments();
+        run.mirrorTopic(Region.INPUT, mirroredCount);
+        sendPayments(run.target, 1, "EUR");
+
         restoreTasks();
 
-        assertThat(readNextResult("EUR")).as("the total of the late payment").contains("\"total_minor\":2,");
+        assertThat(readNextResult("EUR")).contains("\"total_minor\":2,");
+    }
+
+    /** Release 0.4.0 stores no tails. */
+    @Test
+    void latePaymentAfterATombstoneWithoutTailsIsAPrintedLoss() throws IOException {
+        eraseBetweenLatePayments();
+        run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
+        ObjectStore store = run.bucket.connect(null);
+        StoredErasure stored = StoredErasure.readAll(store, "app").get(0);
+        store.putObject(
+                "app/erasures/" + stored.tombstone().id() + "-0",
+                ObjectContent.fromBytes(new RecordCodec<>(StoredErasure.class)
+                        .encode(new StoredErasure(
+                                0, stored.tombstone(), stored.changelogId(), List.of(), Optional.empty()))));
+
+        assertThat(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                        .getPlan()
+                        .losses())
+                .singleElement()
+                .satisfies(loss -> assertThat(loss.description()).contains("have preceded an erasure"));
     }
 }

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.backup.ErasureSteps;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.plan.Loss;
 import dev.attest.recovery.Recovery;
 import dev.attest.recovery.Repin;
@@ -487,6 +488,51 @@ class StateContextTest {
     private void failOver(VersionedRegion second) {
         copyTopics(second);
         assertThat(second.restore(/* isFailover= */ true)).isEmpty();
+    }
+
+    /** Erases the key after the last snapshot and two further records. */
+    private void eraseAfterTheLastSnapshot() {
+        first.runVersion();
+        takeLastSnapshot();
+        first.processRecords(Region.INPUT, 2);
+        eraseKey(first);
+    }
+
+    private void sendLateRecord() {
+        first.region
+                .getCluster()
+                .append(new ProducerRecord<>(
+                        Region.INPUT, 0, Workload.START_TIME_MS, VersionedRegion.KEY.getBytes(UTF_8), new byte[1]));
+        first.runFor(5_000);
+    }
+
+    @Test
+    void failoverOfALibraryJobKeepsALateRecordThatHasFollowedAnErasure() {
+        eraseAfterTheLastSnapshot();
+        sendLateRecord();
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+        copyTopics(second);
+
+        assertThat(second.restore(/* isFailover= */ true))
+                .extracting(Loss::kind)
+                .containsOnly(Loss.Kind.REPEATED_RESULTS);
+
+        assertThat(second.processRecord()).isEqualTo("[2]");
+    }
+
+    @Test
+    void restoreKeepsALateRecordOfARecreatedInputAfterAnErasure() {
+        eraseAfterTheLastSnapshot();
+        first.loseBothTopics();
+        first.loseDisk();
+        first.recreateTopic(Region.INPUT);
+        sendLateRecord();
+        first.startWorker();
+
+        first.restore(/* isFailover= */ false);
+
+        assertThat(first.processRecord()).isEqualTo("[2]");
     }
 
     @Test
