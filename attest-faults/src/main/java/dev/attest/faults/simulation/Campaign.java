@@ -26,7 +26,7 @@ public final class Campaign implements Callable<Integer> {
     /** What a range of seeds reached, and the failure of each seed that failed. */
     public record Result(Coverage coverage, SortedMap<Long, Throwable> failures) {}
 
-    private static final int MAX_MESSAGE_LENGTH = 600;
+    private static final int MAX_MESSAGE_LENGTH = 1_500;
 
     @Option(names = "--seed", description = "Replay this seed and print its events and the workers' log.")
     private @Nullable Long seed;
@@ -71,6 +71,11 @@ public final class Campaign implements Callable<Integer> {
             description =
                     "Keep snapshots in a store with faults, and end with the loss of every disk. With --damage, the store has no faults, and the operator restores.")
     private boolean keepsSnapshots;
+
+    @Option(
+            names = "--life",
+            description = "Run an application's whole life: deployments, erasures, imports, restores and failovers.")
+    private boolean runsLives;
 
     @Option(names = "--seeds", description = "Stop after this many seeds.")
     private long seedCount = Long.MAX_VALUE;
@@ -140,6 +145,9 @@ public final class Campaign implements Callable<Integer> {
     }
 
     private Coverage runSimulation(long currentSeed, @Nullable Consumer<String> trace) {
+        if (runsLives) {
+            return new LifeSimulation(currentSeed, trace).run();
+        }
         if (keepsSnapshots && damageRegex != null) {
             Simulation simulation = new Simulation(currentSeed, createDamageSource(), trace);
             simulation

@@ -285,7 +285,7 @@ final class DamageRun {
                 migration.repeatCutover(history);
             } else if (nowMs - startMs > OUTCOME_TIMEOUT_MS / 2) {
                 if (fleet.hasStall(Stall.Cause.FENCE_PENDING)) {
-                    operator.restartCoordinator();
+                    operator.getRunner().restartCoordinator();
                 }
                 new ClockCorrection(environment, fleet, history, producer).correctSlowClocks();
             }

@@ -83,7 +83,7 @@ final class MigrationCommands {
     }
 
     /** Passes a file with {@code lines} and a temporary directory to {@code action}. */
-    private static void useFile(String name, List<String> lines, BiConsumer<Path, Path> action) {
+    static void useFile(String name, List<String> lines, BiConsumer<Path, Path> action) {
         try {
             Path directory = Files.createTempDirectory("attest-simulation");
             // The commands write paths and file times to Kafka, so those must be the same in every run of a seed.

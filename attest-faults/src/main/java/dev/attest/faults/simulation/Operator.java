@@ -7,7 +7,6 @@ import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.oracle.ResultOracle;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.plan.AcceptanceRequiredException;
-import dev.attest.plan.Plan;
 import dev.attest.plan.RefusalException;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
@@ -17,10 +16,8 @@ import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.recovery.SetAside;
-import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -34,8 +31,6 @@ import org.apache.kafka.common.TopicPartition;
  * command can crash, and is then run again.
  */
 record Operator(Environment environment, Fleet fleet, History history, ResultOracle oracle) {
-    private static final int MAX_ACCEPTANCE_COUNT = 20;
-    static final String RESTART_ADVICE = "restart the transaction coordinator";
 
     /** Throws {@link RefusalException} if the commands have no plan. No worker may run. */
     void recoverApplication(List<Machine> machines, boolean isMirror) {
@@ -43,7 +38,7 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                 new ArrayList<>(machines.stream().map(Machine::getDisk).toList());
         Collections.shuffle(disks, new Random(environment.drawSeed()));
         tryCommandsOutOfOrder(disks);
-        recoverDisks(disks);
+        getRunner().recoverDisks(disks, plan -> {});
         if (isMirror) {
             IntStream.range(0, environment.scenario().taskCount()).forEach(this::setPositions);
         }
@@ -103,37 +98,6 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                                 || damage.operation() == Damage.Operation.DELETE));
     }
 
-    /** Accepts one plan at a time, and only after the command has run on every disk. */
-    private void recoverDisks(List<StateDisk> disks) {
-        Set<String> acceptedHashes = new HashSet<>();
-        for (int round = 0; round < MAX_ACCEPTANCE_COUNT && !disks.isEmpty(); round++) {
-            List<Plan> plans = new ArrayList<>();
-            for (StateDisk disk : List.copyOf(disks)) {
-                try {
-                    runUntilComplete("recover a disk", disk, acceptedHashes, recovery -> {
-                        if (recovery.recoverDisk(StateDisk.DIRECTORY)) {
-                            disks.remove(disk);
-                        }
-                    });
-                } catch (AcceptanceRequiredException e) {
-                    plans.add(e.getPlan());
-                }
-            }
-            if (round > 0 && !plans.isEmpty()) {
-                acceptedHashes.add(plans.get(0).computeHash());
-            }
-        }
-        if (!disks.isEmpty()) {
-            throw new IllegalStateException("a disk is not recovered after " + MAX_ACCEPTANCE_COUNT + " rounds");
-        }
-    }
-
-    private void runUntilComplete(String name, StateDisk disk, Set<String> acceptedHashes, Consumer<Recovery> command) {
-        while (!runProcess(name, disk, acceptedHashes, command)) {
-            environment.recorder().note("command repeated", name);
-        }
-    }
-
     /** Without an acceptance, each must be refused or harmless. */
     private void tryCommandsOutOfOrder(List<StateDisk> disks) {
         while (environment.scheduler().drawChance(0.3)) {
@@ -147,11 +111,12 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                             log -> MoveInput.movePositions(
                                     log, log.selectHalted(List.of()), Map.of(), false, ResultPolicy.EXACT)));
             try {
-                runProcess(
-                        "out of order",
-                        environment.scheduler().drawElement(disks),
-                        Set.of(),
-                        recovery -> recovery.apply(action));
+                getRunner()
+                        .runProcess(
+                                "out of order",
+                                environment.scheduler().drawElement(disks),
+                                Set.of(),
+                                (process, recovery) -> recovery.apply(action));
             } catch (AcceptanceRequiredException | RefusalException e) {
                 environment.recorder().note("command refused", String.valueOf(e.getMessage()));
             }
@@ -179,61 +144,18 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
     }
 
     private void runCommand(String name, StateDisk disk, Consumer<Recovery> command) {
-        Set<String> acceptedHashes = new HashSet<>();
-        boolean isComplete = false;
-        while (!isComplete) {
-            try {
-                isComplete = runProcess(name, disk, acceptedHashes, command);
-            } catch (AcceptanceRequiredException e) {
-                if (!name.equals("restore")
-                        && !mayReplayDiffer()
-                        && e.getPlan().losses().stream()
-                                .anyMatch(loss -> loss.description().contains(ReplayExpectation.HALT_PHRASE))) {
-                    throw new IllegalStateException("a replay differs although no input has lost records", e);
-                }
-                if (!acceptedHashes.add(e.getPlan().computeHash()) || acceptedHashes.size() > MAX_ACCEPTANCE_COUNT) {
-                    throw new IllegalStateException(
-                            name + " still fails after " + acceptedHashes.size() + " acceptances", e);
-                }
+        getRunner().runCommand(name, disk, (process, recovery) -> command.accept(recovery), plan -> {
+            if (!name.equals("restore")
+                    && !mayReplayDiffer()
+                    && plan.losses().stream()
+                            .anyMatch(loss -> loss.description().contains(ReplayExpectation.HALT_PHRASE))) {
+                throw new IllegalStateException(
+                        "a replay differs although no input has lost records: " + plan.losses());
             }
-        }
+        });
     }
 
-    /** Follows the advice of a fence that times out, and returns false if no coordinator needs that. */
-    boolean restartCoordinator() {
-        SimulatedTransactionLog transactionLog = environment.cluster().getTransactionLog();
-        boolean isNeeded = transactionLog.needsElection();
-        if (isNeeded) {
-            environment.recorder().note("coordinator restarted", "");
-            transactionLog.moveCoordinator();
-        }
-        return isNeeded;
-    }
-
-    /** Returns false if the process has crashed, or must be repeated after {@link #restartCoordinator}. */
-    private boolean runProcess(String name, StateDisk disk, Set<String> acceptedHashes, Consumer<Recovery> command) {
-        environment.recorder().note("command: " + name, "");
-        RecoverProcess process = new RecoverProcess(environment, fleet, history, disk);
-        if (environment.scheduler().drawChance(0.5)) {
-            process.scheduleCrash();
-        }
-        try {
-            boolean isComplete = process.runCommand(acceptedHashes, command);
-            if (!isComplete) {
-                environment.recorder().note("crash in command: " + name, "");
-            }
-            return isComplete;
-        } catch (RuntimeException e) {
-            if (!String.valueOf(e.getMessage()).contains(RESTART_ADVICE) || !restartCoordinator()) {
-                throw e;
-            }
-            return false;
-        } finally {
-            if (environment.scheduler().drawChance(0.5)) {
-                disk.device().losePower();
-            }
-            disk.durableSequences().clear();
-            environment.recorder().throwIfViolated();
-        }
+    CommandRunner getRunner() {
+        return new CommandRunner(environment, fleet, history);
     }
 }

@@ -55,6 +55,46 @@ record Scenario(
                 .orElseThrow();
     }
 
+    /** Draws a scenario with short delays and no faults of its own. */
+    static Scenario drawForRegions(
+            Scheduler scheduler, int taskCount, int workerCount, long maxFaultDurationMs, FeatureLevel maxLevel) {
+        Scenario drawn = draw(scheduler, 1);
+        WorkerSettings settings = drawn.settings();
+        return new Scenario(
+                taskCount,
+                workerCount,
+                0,
+                new WorkerSettings(
+                        settings.applicationId(),
+                        "",
+                        "",
+                        settings.threadCount(),
+                        Math.min(1, settings.standbyCount()),
+                        settings.commitIntervalMs(),
+                        settings.writeBufferBytes(),
+                        200,
+                        1_000,
+                        10_000,
+                        settings.truncationDelayMs(),
+                        settings.logCheckIntervalMs(),
+                        maxLevel),
+                drawn.storeOptions(),
+                1 << 20,
+                Math.min(10, drawn.maxLatencyMs()),
+                5,
+                10_000,
+                Math.min(2, drawn.maxThreadDelayMs()),
+                Math.min(10, drawn.maxJobDelayMs()),
+                300,
+                30,
+                1,
+                Long.MAX_VALUE,
+                700,
+                maxFaultDurationMs,
+                List.of(),
+                null);
+    }
+
     /** A run with damage is short and small, so that a campaign covers many combinations. */
     static Scenario draw(Scheduler scheduler, @Nullable DamageProfile damage, int minTaskCount) {
         boolean isCheckpointed = damage != null && damage.isCheckpointed();

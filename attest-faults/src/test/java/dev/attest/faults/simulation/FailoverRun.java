@@ -8,7 +8,6 @@ import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.runtime.SnapshotSettings;
-import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import dev.attest.task.PhaseName;
@@ -92,7 +91,7 @@ final class FailoverRun {
     static Environment limitFeatureLevel(Environment template, FeatureLevel level) {
         return new Environment(
                 template.scheduler(),
-                drawScenario(template.scheduler(), 1, level),
+                Scenario.drawForRegions(template.scheduler(), 1, 2, 300, level),
                 template.cluster(),
                 template.workload(),
                 template.recorder(),
@@ -100,45 +99,7 @@ final class FailoverRun {
     }
 
     private static Scenario drawScenario(Scheduler scheduler, int taskCount) {
-        return drawScenario(scheduler, taskCount, FeatureLevel.LATEST);
-    }
-
-    private static Scenario drawScenario(Scheduler scheduler, int taskCount, FeatureLevel maxLevel) {
-        Scenario drawn = Scenario.draw(scheduler, 1);
-        WorkerSettings settings = drawn.settings();
-        return new Scenario(
-                taskCount,
-                2,
-                0,
-                new WorkerSettings(
-                        settings.applicationId(),
-                        "",
-                        "",
-                        settings.threadCount(),
-                        Math.min(1, settings.standbyCount()),
-                        settings.commitIntervalMs(),
-                        settings.writeBufferBytes(),
-                        200,
-                        1_000,
-                        10_000,
-                        settings.truncationDelayMs(),
-                        settings.logCheckIntervalMs(),
-                        maxLevel),
-                drawn.storeOptions(),
-                1 << 20,
-                Math.min(10, drawn.maxLatencyMs()),
-                5,
-                10_000,
-                Math.min(2, drawn.maxThreadDelayMs()),
-                Math.min(10, drawn.maxJobDelayMs()),
-                300,
-                30,
-                1,
-                Long.MAX_VALUE,
-                1,
-                300,
-                List.of(),
-                null);
+        return Scenario.drawForRegions(scheduler, taskCount, 2, 300, FeatureLevel.LATEST);
     }
 
     /** Waits until each task of the source has confirmed a further snapshot. */

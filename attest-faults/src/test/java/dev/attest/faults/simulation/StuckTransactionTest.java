@@ -97,7 +97,7 @@ class StuckTransactionTest extends LoadedFleetTestBase {
         }
 
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isZero();
-        assertThat(details).anyMatch(detail -> detail.contains(Operator.RESTART_ADVICE));
+        assertThat(details).anyMatch(detail -> detail.contains(CommandRunner.RESTART_ADVICE));
         environment.cluster().getTransactionLog().moveCoordinator();
         runFor(30_000);
         assertThat(readPartition(environment.getTopics().outputs().get(0)))
@@ -122,7 +122,7 @@ class StuckTransactionTest extends LoadedFleetTestBase {
         assertThatThrownBy(() -> new RecoverProcess(
                                 environment, fleet, new History(environment.workload(), 1), StateDisk.createEmpty(1))
                         .runCommand(Set.of(), Recovery::resumeTasks))
-                .hasMessageContaining(Operator.RESTART_ADVICE);
+                .hasMessageContaining(CommandRunner.RESTART_ADVICE);
     }
 
     private List<ConsumerRecord<byte[], byte[]>> readPartition(String topic) {

@@ -111,12 +111,17 @@ public final class PaymentsWorkload implements Workload {
 
     /** {@code startOffsets} are those of a worker with {@code --start-from-group}. */
     public PaymentsWorkload enableResultFormat(@Nullable IntToLongFunction startOffsets) {
-        resultFormat = new PatternResultFormat(
+        resultFormat = createResultFormat(startOffsets);
+        return this;
+    }
+
+    /** Returns the format that {@code attest payments} gives its workers. */
+    public static ResultFormat createResultFormat(@Nullable IntToLongFunction startOffsets) {
+        return new PatternResultFormat(
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
                 ImportContent::findTakeoverOffsets,
                 startOffsets);
-        return this;
     }
 
     @Override

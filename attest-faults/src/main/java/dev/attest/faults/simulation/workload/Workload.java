@@ -61,6 +61,11 @@ public interface Workload {
         return true;
     }
 
+    /** Returns whether a worker may exit with the refusal in {@code message}, because an operator will act on it. */
+    default boolean acceptRefusal(String message) {
+        return false;
+    }
+
     /** Returns null unless the workers know which input record a result names. */
     default @Nullable ResultFormat getResultFormat() {
         return null;

@@ -73,7 +73,7 @@ final class SimulatedMirror {
         records.forEach(record -> transaction.append(new ProducerRecord<>(
                 record.topic(),
                 record.partition(),
-                record.timestamp() + (record.topic().equals(Region.INPUT) ? 1 : 2) * timestampShiftMs,
+                record.timestamp() + (record.topic().equals(SimulatedRegion.INPUT) ? 1 : 2) * timestampShiftMs,
                 record.key(),
                 record.value(),
                 record.headers())));
