@@ -13,7 +13,7 @@ Every timestamp and every clock is equal in both. A monotonic clock would show t
 
 **What evidence does show** waits as `CLOCK_DISAGREEMENT`: a task's time does not follow the brokers beyond the workers' clock. A commit records the dispute (`ClockDispute`), so that a slower worker that takes the task over waits too ([first fix](fast-broker-clock.md), [second](worker-clock-majority.md), [third](clock-majority-after-restart.md)).
 
-**Model review.** Agreed. A monotonic clock does not help running workers either: a step of all clocks looks like a pause of all virtual machines. One default is safe and simpler: never to pass the workers' clock by over an hour, not even with a first timestamp. It would stop every task of a slow worker, which `ClockAndPartitioningIT` forbids. A future first timestamp alone expires nothing, because the task has no entries yet.
+**Model review.** Agreed. A monotonic clock does not help running workers either: a step of all clocks looks like a pause of all virtual machines. One default is safe and simpler: never to pass the workers' clock by over an hour, not even with a first timestamp. It would stop every task of a slow worker, which `ClockAndPartitioningIT` forbids. A future first timestamp alone expires nothing, because the task has no entries yet, and the steps after it are [now limited](fast-first-timestamp.md).
 
 ## An import file is a valid file of other rows
 

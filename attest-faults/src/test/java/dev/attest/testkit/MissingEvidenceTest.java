@@ -1,5 +1,6 @@
 package dev.attest.testkit;
 
+import dev.attest.api.WindowedSetSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -89,16 +90,54 @@ class MissingEvidenceTest {
         assertThat(readResults()).last().as("stream time").isEqualTo(Long.toString(lastTimestampMs));
     }
 
-    /** The brokers and the producer are 4 hours fast, and the worker is right. */
+    /** The brokers are 4 hours fast, the producer's clock rises to theirs in steps, and the worker is right. */
     @Test
-    @KnownBug("results beyond the worker's clock")
-    void timestampsOfFastBrokersWaitFromTheFirstRecordOn() {
+    void timeGainsAtMostAnHourOnTheWorkerAfterAFastFirstTimestamp() {
         cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 240 * MINUTE_MS);
-        appendRecord(INPUT, 0, "key", 200 * MINUTE_MS);
-        appendRecord(INPUT, 0, "key", 240 * MINUTE_MS);
-        restartWorker(defineForwarding());
+        IntStream.range(0, 4).forEach(step -> appendRecord(INPUT, 0, "key", (90 + step * 50L) * MINUTE_MS));
+        for (long offsetMinutes : new long[] {0, 0, -25}) {
+            workerClockOffsetMs = offsetMinutes * MINUTE_MS;
+            restartWorker(defineForwarding());
 
-        assertThat(readResults()).as("results beyond the worker's clock").hasSizeLessThan(2);
+            assertThat(readResults()).as("results with a worker offset of %d minutes", offsetMinutes).hasSize(2);
+        }
+
+        workerClockOffsetMs = 240 * MINUTE_MS;
+        restartWorker(defineForwarding());
+        assertThat(readResults()).as("results once the clocks agree").hasSize(4);
+    }
+
+    @Test
+    void slowWorkerFollowsLiveInputFromTheFirstRecordOn() {
+        workerClockOffsetMs = -240 * MINUTE_MS;
+        for (int step = 0; step < 4; step++) {
+            appendRecord(INPUT, 0, "key", 0);
+            restartWorker(defineForwarding());
+            worker.kill();
+            scheduler.runFor(40 * MINUTE_MS);
+        }
+
+        assertThat(readResults()).hasSize(4);
+    }
+
+    @Test
+    void fastFirstTimestampExpiresNoImportedId() {
+        cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 240 * MINUTE_MS);
+        var ids = WindowedSetSpec.of("ids", Serdes.String(), Serdes.String(), Duration.ofHours(2));
+        appendRecord(ADDED, 0, "key", 0);
+        appendRecord(INPUT, 0, "key", 240 * MINUTE_MS);
+        restartWorker(createBuilder()
+                .addStore(ids)
+                .addInput(
+                        ADDED,
+                        InputMode.PRIORITY,
+                        task -> record -> task.getWindowedSet(ids).restorePair("key", "id", record.getTimestampMs()))
+                .addInput(
+                        INPUT,
+                        task -> record -> task.getOutput(OUTPUT)
+                                .emit("key", task.getWindowedSet(ids).add("key", "id") ? "accepted" : "duplicate")));
+
+        assertThat(readResults()).doesNotContain("accepted");
     }
 
     @Test

@@ -29,6 +29,7 @@ public final class TaskTime {
     private final SortedMap<String, EpochCorrection> corrections;
     private final WindowDeferrals deferrals;
     private final HandlerDelays handlerDelays;
+    private final ClockLead clockLead;
     private long streamTimeMs;
     private boolean isClockDisputed;
 
@@ -64,6 +65,7 @@ public final class TaskTime {
                 getStoreTime(name.substring(ATTRIBUTE_PREFIX.length())).ownTimeMs = Long.parseLong(value);
             }
         });
+        clockLead = new ClockLead(progress, getLatestTimeMs());
     }
 
     static long parsePendingTimeMs(InputProgress progress) {
@@ -82,6 +84,7 @@ public final class TaskTime {
     static InputProgress removeTimes(InputProgress progress) {
         SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
         attributes.keySet().removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX) || name.equals(PENDING_ATTRIBUTE_NAME));
+        attributes.remove(ClockLead.ATTRIBUTE_NAME);
         return EpochCorrection.removeField(
                 new InputProgress(progress.positions(), 0, progress.topicIds(), attributes, progress.fields()));
     }
@@ -183,11 +186,16 @@ public final class TaskTime {
         return isClockDisputed;
     }
 
-    /** Returns {@code progress} with the clock dispute and the corrections, in the form that {@code level} permits. */
+    /** Returns {@code workerTimeMs} plus the task's {@link ClockLead}. */
+    long correctWorkerTimeMs(long workerTimeMs) {
+        return clockLead.correctWorkerTimeMs(workerTimeMs, getLatestTimeMs());
+    }
+
+    /** Returns {@code progress} with the clock's dispute and lead, and the corrections, in the form that {@code level} permits. */
     InputProgress saveFields(InputProgress progress, FeatureLevel level, long workerTimeMs, long brokerTimeMs) {
-        InputProgress saved = ClockDispute.updateField(progress, level, getLatestTimeMs(), workerTimeMs, brokerTimeMs);
+        InputProgress saved = ClockDispute.updateField(progress, level, getLatestTimeMs(), correctWorkerTimeMs(workerTimeMs), brokerTimeMs);
         isClockDisputed = ClockDispute.isOpenIn(saved);
-        return EpochCorrection.saveField(saved, corrections, level);
+        return EpochCorrection.saveField(clockLead.saveAttribute(saved), corrections, level);
     }
 
     /** Forgets the own times of all other stores, because one that returns starts empty. */
