@@ -27,4 +27,4 @@ Kafka does not say which timestamps it has deleted. Only a retained record befor
 ## Wrong guesses
 
 - All 61 first test runs started at the oldest record. `ControlView` had a default method, and `ControlReader` did not override it.
-- The lookback cannot know whether its first record of an ID was a retry. Such an ID counts for up to one window too long, which errs towards a duplicate.
+- The lookback cannot know whether its first record of an ID was a retry. Such an ID counts for up to one window too long, which was believed to err only towards a duplicate ([fix](lookback-extension.md)).

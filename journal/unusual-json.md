@@ -18,3 +18,5 @@ The difficulty is the replay: a payment whose stored result is `rejected` must n
 **Test.** `UnusualJsonTest`, and `InputFormatTest` against the checker's parser.
 
 **Cost.** An invalid value is parsed twice, and `TaskContext` has one more method. A replay from an empty state takes the new rule, so it can differ from results of 0.4.0, which the recovery reports. `attest check` does not recognise an application that was restored from an older export.
+
+**Open.** An older application rejects these values until it names the format. Its snapshots from before the upgrade do not say where the rule would have changed. Test: `InputFormatTest.strictTaskAcceptsValidJson`.

@@ -12,4 +12,17 @@
 
 **Test.** `RejectionMonitorTest.warnsOnceAMinuteOfWrappedKeys`, and the known bug in `InputFormatTest`.
 
-**Open.** Producers that use two forms still get two totals.
+## The second attempt
+
+A report prevents nothing. The likely history is a new producer, such as Connect, whose converter wraps both keys and values, and an operator who names its format.
+
+| Option | Why not |
+| --- | --- |
+| One learned form for the application, like the hash | A rejection would depend on the control topic, so a replay after its loss could differ. A halt would stop every task at a new producer's first records |
+| The form of the task's stored merchants | Tasks that start under both producers would choose differently, and reject plain keys |
+| Reject every wrapped key | The payments rules make any UTF-8 a merchant ID |
+| **Reject a new wrapped merchant while a wrapping format applies** | Chosen. It depends only on the settings and the state. Producers that all wrap alike name `wrapped-key` |
+
+**Test.** `InputFormatTest.wrappedKeyIsNoSecondMerchant`, `storedMerchantKeepsItsWrappedKey`, and the comparison with the checker.
+
+**Open.** Under plain JSON, `m` and `"m"` are two merchants by the rules, and no record says otherwise. A task that 0.4.0 can have run must replay its accepted results, as with [unusual JSON](unusual-json.md). A replay of such a task from an empty state needs `wrapped-key`.

@@ -21,6 +21,12 @@ public interface Processor<K, V> {
     default void processLookback(InputRecord<K, V> record) throws Exception {}
 
     /**
+     * Like {@link #processLookback}, for the {@linkplain StartPosition#withExtension extension} before the lookback. Its records
+     * show which of the lookback's are retries.
+     */
+    default void processLookbackExtension(InputRecord<K, V> record) throws Exception {}
+
+    /**
      * Sees each record up to a few hundred records before {@link #process} does, to call {@link WindowedSet#prefetch}.
      * It must not write. If it throws, the record is treated as if {@link #process} had thrown.
      */

@@ -37,6 +37,13 @@ public final class Processors {
                 }
 
                 @Override
+                public void processLookbackExtension(InputRecord<K, V> record) throws Exception {
+                    if (seen.add(record.requireKey(), idExtractor.apply(record))) {
+                        next.processLookbackExtension(record);
+                    }
+                }
+
+                @Override
                 public void process(InputRecord<K, V> record) throws Exception {
                     if (seen.add(record.requireKey(), idExtractor.apply(record))) {
                         next.process(record);

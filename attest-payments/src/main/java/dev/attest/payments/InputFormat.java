@@ -23,7 +23,13 @@ public enum InputFormat {
      * Valid JSON that release 0.4.0 rejected: an unpaired surrogate in an unknown field's name, an envelope inside a string, or a
      * long fraction. A task needs this format only if it {@linkplain InputFormats#isStrict is strict}.
      */
-    UNUSUAL_JSON;
+    UNUSUAL_JSON,
+
+    /**
+     * A new merchant's key is a JSON object or string, or has a schema registry's prefix. It is compared exactly, like any other. A
+     * task needs this format only {@linkplain InputFormats#refusesWrappedKeys beside one that wraps values}, and unless it is strict.
+     */
+    WRAPPED_KEY;
 
     /** Returns the name for {@code --input-format}. */
     public String getLabel() {

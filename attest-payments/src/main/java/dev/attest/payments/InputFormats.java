@@ -81,25 +81,36 @@ public record InputFormats(Map<InputFormat, Instant> startTimes) {
                 (format, start) -> builder.addSetting(SETTING_PREFIX + format.getLabel(), "accepted", start));
     }
 
-    /** Returns these formats for a task that accepts {@link InputFormat#UNUSUAL_JSON} from its start. */
-    public InputFormats withUnusualJson() {
+    /** Returns these formats for a task that accepts {@code format} from its start. */
+    public InputFormats withFormat(InputFormat format) {
         Map<InputFormat, Instant> times = new EnumMap<>(InputFormat.class);
         times.putAll(startTimes);
-        times.put(InputFormat.UNUSUAL_JSON, Instant.EPOCH);
+        times.put(format, Instant.EPOCH);
         return new InputFormats(times);
     }
 
-    /** Returns whether a replay of the task must reject unusual JSON, because a result can have done so. */
+    /** Returns whether a replay of the task must reject unusual JSON and accept wrapped keys, because a result can have done so. */
     public static boolean isStrict(boolean predatesLevel5, ImportLedger ledger) {
         return predatesLevel5 || ledger.properties().containsKey(STRICT_PROPERTY);
+    }
+
+    /** A serializer that wraps values usually wraps keys too, and would give each merchant a second total and second IDs. */
+    boolean refusesWrappedKeys(long streamTimeMs) {
+        return !isAccepted(InputFormat.WRAPPED_KEY, streamTimeMs)
+                && Stream.of(InputFormat.SCHEMA_REGISTRY, InputFormat.CONNECT, InputFormat.JSON_STRING)
+                        .anyMatch(format -> isAccepted(format, streamTimeMs));
+    }
+
+    private boolean isAccepted(InputFormat format, long streamTimeMs) {
+        Instant start = startTimes.get(format);
+        return start != null && streamTimeMs >= start.toEpochMilli();
     }
 
     /** Returns the first of {@code formats} that is not accepted at {@code streamTimeMs}, or null. */
     @Nullable
     InputFormat findRefused(Set<InputFormat> formats, long streamTimeMs) {
         for (InputFormat format : formats) {
-            Instant start = startTimes.get(format);
-            if (start == null || streamTimeMs < start.toEpochMilli()) {
+            if (!isAccepted(format, streamTimeMs)) {
                 return format;
             }
         }

@@ -119,17 +119,35 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
     public void processLookback(InputRecord<byte[], ParsedValue> record) {
         beginRecord(record.getPartition(), record.getTimestampMs());
         byte[] merchant = record.getKey();
+        byte[] id = findPaymentId(record);
+        if (merchant != null
+                && id != null
+                && partitionCheck.findExpectedPartition(merchant, hasTotal).isEmpty()) {
+            partitionCheck.addKey(merchant);
+            var unused = seenIds.add(merchant, id);
+        }
+    }
+
+    /** These IDs expire before the start, so their partitions do not matter. One without a plausible timestamp would not. */
+    @Override
+    public void processLookbackExtension(InputRecord<byte[], ParsedValue> record) {
+        byte[] merchant = record.getKey();
+        byte[] id = findPaymentId(record);
+        if (merchant != null && id != null && record.getTimestampMs() >= Payments.MIN_PLAUSIBLE_TIMESTAMP_MS) {
+            var unused = seenIds.add(merchant, id);
+        }
+    }
+
+    /** Returns null unless the key and the value are valid. */
+    private byte @Nullable [] findPaymentId(InputRecord<byte[], ParsedValue> record) {
+        byte[] merchant = record.getKey();
         ParsedValue value =
                 record.getValue() instanceof ParsedValue.Formatted formatted && findRefusedFormat(formatted) == null
                         ? formatted.content()
                         : record.getValue();
-        if (merchant != null
-                && Identifiers.isValid(merchant)
-                && value instanceof ParsedValue.Payment payment
-                && partitionCheck.findExpectedPartition(merchant, hasTotal).isEmpty()) {
-            partitionCheck.addKey(merchant);
-            var unused = seenIds.add(merchant, payment.id);
-        }
+        return merchant != null && Identifiers.isValid(merchant) && value instanceof ParsedValue.Payment payment
+                ? payment.id
+                : null;
     }
 
     @Override
@@ -174,13 +192,23 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
     }
 
     private @Nullable InputFormat findRefusedFormat(ParsedValue.Formatted value) {
-        boolean acceptsUnusualJson = value.formats().contains(InputFormat.UNUSUAL_JSON)
-                && !InputFormats.isStrict(
-                        task.predatesFeatureLevel5(),
-                        ImportLedger.decodeValue(
-                                task.getKeyValueStore(Payments.IMPORTED_TOTALS).get(ImportLedger.getStoreKey())));
-        return (acceptsUnusualJson ? formats.withUnusualJson() : formats)
+        boolean acceptsUnusualJson = value.formats().contains(InputFormat.UNUSUAL_JSON) && !isStrict();
+        return (acceptsUnusualJson ? formats.withFormat(InputFormat.UNUSUAL_JSON) : formats)
                 .findRefused(value.formats(), task.getStreamTimeMs());
+    }
+
+    private boolean isStrict() {
+        return InputFormats.isStrict(
+                task.predatesFeatureLevel5(),
+                ImportLedger.decodeValue(
+                        task.getKeyValueStore(Payments.IMPORTED_TOTALS).get(ImportLedger.getStoreKey())));
+    }
+
+    private boolean isRefusedWrappedKey(byte[] merchant) {
+        return Identifiers.isWrapped(merchant)
+                && formats.refusesWrappedKeys(task.getStreamTimeMs())
+                && !isStrict()
+                && !hasTotal.test(merchant);
     }
 
     private ByteSlice writeRejected(CounterSpec cause, String reason, long offset) {
@@ -206,6 +234,13 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
             paymentCount = before.paymentCount();
         } else {
             newMerchant = payment.merchant.toByteArray();
+            if (isRefusedWrappedKey(newMerchant)) {
+                String label = InputFormat.WRAPPED_KEY.getLabel();
+                return writeRejected(
+                        ResultCounters.describeCause(label),
+                        "key must be the plain merchant ID, without quotes, an envelope or a prefix; see --input-format " + label,
+                        offset);
+            }
             OptionalInt expected = partitionCheck.findExpectedPartition(newMerchant, hasTotal);
             if (expected.isPresent()) {
                 return writeRejected(

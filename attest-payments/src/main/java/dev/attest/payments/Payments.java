@@ -105,7 +105,7 @@ public final class Payments {
                                         partition,
                                         task.getOutput(results),
                                         task.getHandover(payments, partition))))
-                .startAt(start)
+                .startAt(start.withExtension(start.lookback()))
                 .addInput(
                         IMPORTS,
                         InputMode.PRIORITY,

@@ -273,8 +273,7 @@ final class StateContext {
                             && definitions.get(index).isInput(start.topic())
                             && (index == 0 || !definitions.get(index - 1).isInput(start.topic()))) {
                         log.readBack(log.getControlWriter()
-                                .append(new InputStart(
-                                        createId(), start.topic(), start.topicId(), start.partitions())));
+                                .append(start.withNonce(createId())));
                     }
                 }
                 log.readBack(log.getControlWriter()

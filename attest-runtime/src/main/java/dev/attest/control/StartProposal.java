@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import java.util.Optional;
 import dev.attest.api.StartPosition;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord.InputStart;
@@ -121,7 +122,7 @@ final class StartProposal {
         return new Request<>(
                 "propose the start of topic " + topic,
                 scheduling,
-                () -> writer.append(new InputStart(nonces.get(), topic, start.topicId(), start.partitions())));
+                () -> writer.append(start.withNonce(nonces.get())));
     }
 
     private CompletableFuture<InputStart> resolveStart(String topic) {
@@ -134,7 +135,12 @@ final class StartProposal {
             int partitionCount = position.kind() == StartPosition.Kind.OLDEST ? 0 : input.getPartitionCount();
             return readBrokerTimeMs(readIndex)
                     .thenCompose(timeMs -> searchPartitions(topic, partitionCount, timeMs))
-                    .thenApply(offsets -> new InputStart(nonce, topic, input.id(), offsets));
+                    .thenApply(outcomes -> new InputStart(
+                            nonce,
+                            topic,
+                            input.id(),
+                            outcomes.stream().map(StartSearch.Outcome::lookback).toList(),
+                            Optional.of(outcomes.stream().map(StartSearch.Outcome::firstOffset).toList())));
         });
     }
 
@@ -146,7 +152,7 @@ final class StartProposal {
                         .get());
     }
 
-    private CompletableFuture<List<OffsetRange>> searchPartitions(String topic, int partitionCount, long brokerTimeMs) {
+    private CompletableFuture<List<StartSearch.Outcome>> searchPartitions(String topic, int partitionCount, long brokerTimeMs) {
         List<CompletableFuture<StartSearch.Outcome>> outcomes = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> new StartSearch(
                                 log,
@@ -164,7 +170,7 @@ final class StartProposal {
                             .findFirst()
                             .ifPresent(reason -> refusal = reason);
                     return outcomes.stream()
-                            .map(outcome -> outcome.join().lookback())
+                            .map(CompletableFuture::join)
                             .toList();
                 });
     }

@@ -27,9 +27,14 @@ final class StartSearch {
 
     /**
      * @param lookback ends at the start
+     * @param firstOffset where the lookback's extension begins
      * @param refusal why the worker must not use the offsets, or null
      */
-    record Outcome(OffsetRange lookback, @Nullable String refusal) {}
+    record Outcome(OffsetRange lookback, long firstOffset, @Nullable String refusal) {
+        Outcome(OffsetRange lookback, @Nullable String refusal) {
+            this(lookback, lookback.start(), refusal);
+        }
+    }
 
     private final Log log;
     private final CommittedScans scans;
@@ -118,9 +123,21 @@ final class StartSearch {
                                     startOffset,
                                     ". The age of the records before offset " + first.offset
                                             + " is unknown, because one has the timestamp " + earlier.getMin())
-                            : CompletableFuture.completedFuture(
-                                    new Outcome(new OffsetRange(first.offset, startOffset), null));
+                            : addExtension(new OffsetRange(first.offset, startOffset), firstTimeMs);
                 }));
+    }
+
+    /** Once Kafka deletes records of the partition, the older half of the retained offsets is a margin against further deletions. */
+    private CompletableFuture<Outcome> addExtension(OffsetRange lookback, long lookbackTimeMs) {
+        if (position.extension().isZero()) {
+            return CompletableFuture.completedFuture(new Outcome(lookback, null));
+        }
+        long timeMs = Math.max(0, lookbackTimeMs - position.extension().toMillis());
+        return findFirstRecord(timeMs, lookback.start())
+                .thenCombine(log.getOffsets(partition), (first, retained) -> {
+                    long minOffset = retained.start() == 0 ? 0 : (retained.start() + lookback.start() + 1) / 2;
+                    return new Outcome(lookback, Math.min(lookback.start(), Math.max(first.offset, minOffset)), null);
+                });
     }
 
     private CompletableFuture<Outcome> lookBackToOldest(long startOffset, String cause) {

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.log.OffsetRange;
 import dev.attest.api.Application;
 import dev.attest.api.Handover;
 import dev.attest.api.InputMode;
@@ -33,7 +34,7 @@ final class InputQueue implements Handover, AutoCloseable {
     /** The topic has fewer partitions than there are tasks, and none for this one. The queue then stays empty. */
     private final boolean isAbsent;
 
-    private final long lookbackEndOffset;
+    private final OffsetRange lookback;
     private final KeyPredictor predictor = new KeyPredictor(this);
     private Cursor cursor;
     private HandoverState handover;
@@ -64,7 +65,7 @@ final class InputQueue implements Handover, AutoCloseable {
         this.context = context;
         name = InputNames.formatName(partition, context.partition());
         InputProgress progress = context.progress();
-        lookbackEndOffset = Lookback.getEndOffset(context, name);
+        lookback = Lookback.getOffsets(context, name);
         handover = AddedPartitions.getHandover(progress, name);
         if (binding.mode() == InputMode.HELD
                 && handover.equals(HandoverState.NONE)
@@ -98,7 +99,7 @@ final class InputQueue implements Handover, AutoCloseable {
         freshness = null;
         isMerged = false;
         isAbsent = false;
-        lookbackEndOffset = 0;
+        lookback = new OffsetRange(0, 0);
         handover = HandoverState.NONE;
         batchStart = fetched.batchStart;
         batchEnd = batchStart;
@@ -128,7 +129,11 @@ final class InputQueue implements Handover, AutoCloseable {
 
     /** Returns whether the record at {@code offset} precedes the start of the input. */
     boolean isLookback(long offset) {
-        return offset < lookbackEndOffset;
+        return offset < lookback.end();
+    }
+
+    boolean isLookbackExtension(long offset) {
+        return offset < lookback.start();
     }
 
     private Cursor openCursor() {

@@ -467,10 +467,12 @@ final class InputRunner<K, V> {
         scope.getTransaction().begin();
         try {
             callOffset = record.getOffset();
-            if (queue.isLookback(record.getOffset())) {
-                current.processLookback((InputRecord<K, V>) record);
-            } else {
+            if (!queue.isLookback(record.getOffset())) {
                 current.process((InputRecord<K, V>) record);
+            } else if (queue.isLookbackExtension(record.getOffset())) {
+                current.processLookbackExtension((InputRecord<K, V>) record);
+            } else {
+                current.processLookback((InputRecord<K, V>) record);
             }
             callOffset = -1;
             scope.getTransaction().rethrowStoreInterruption();

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.Optional;
 import dev.attest.control.ControlRecord;
 import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
@@ -22,8 +23,8 @@ import org.apache.kafka.common.TopicPartition;
 public record Lookback(SortedMap<String, End> ends) {
     private static final CommitField<Lookback> FIELD = new CommitField<>(16, Lookback.class);
 
-    /** The start offset of a partition. */
-    public record End(UUID topicId, long offset) {}
+    /** The start offset of a partition, and the offset at which the lookback follows its extension. */
+    public record End(UUID topicId, long offset, Optional<Long> extensionEndOffset) {}
 
     /** Returns {@code progress} with the positions of {@code start} for {@code task}, unless that has begun to read the topic. */
     public static InputProgress applyStart(
@@ -37,9 +38,10 @@ public record Lookback(SortedMap<String, End> ends) {
         for (int partition = task; partition < start.partitions().size(); partition += taskCount) {
             String name = InputNames.formatName(new TopicPartition(start.topic(), partition), task);
             OffsetRange lookback = start.partitions().get(partition);
-            positions.put(name, new InputPosition(lookback.start(), -1));
-            new HandoverState(lookback.start(), lookback.end(), true).saveAttribute(name, attributes);
-            ends.put(name, new End(start.topicId(), lookback.end()));
+            long firstOffset = start.getFirstOffset(partition);
+            positions.put(name, new InputPosition(firstOffset, -1));
+            new HandoverState(firstOffset, lookback.end(), true).saveAttribute(name, attributes);
+            ends.put(name, new End(start.topicId(), lookback.end(), Optional.of(lookback.start())));
         }
         return replaceField(progress.withPositions(positions).withAttributes(attributes), ends);
     }
@@ -49,10 +51,12 @@ public record Lookback(SortedMap<String, End> ends) {
         return progress.fields().findField(FIELD.tag()) != null;
     }
 
-    /** Returns the offset below which the records of the partition {@code name} belong to the lookback. */
-    static long getEndOffset(ExecutionContext context, String name) {
+    /** Returns the offsets of the lookback of the partition {@code name}. Those below it belong to its extension. */
+    static OffsetRange getOffsets(ExecutionContext context, String name) {
         End end = readEnds(context.progress()).get(name);
-        return end != null && end.topicId.equals(getTopicId(context, name)) ? end.offset : 0;
+        return end != null && end.topicId.equals(getTopicId(context, name))
+                ? new OffsetRange(end.extensionEndOffset.orElse(0L), end.offset)
+                : new OffsetRange(0, 0);
     }
 
     /** Throws {@link ProcessingException} if the partition {@code name} was replaced during its lookback, whose end is then unknown. */

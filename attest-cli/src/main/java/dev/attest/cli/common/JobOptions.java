@@ -38,7 +38,7 @@ public final class JobOptions {
             names = INPUT_FORMAT,
             paramLabel = "FORMAT[@TIME],...",
             description =
-                    "What to accept besides plain JSON: schema-registry, connect, json-string, protobuf-json, integral-double, unusual-json. To add one to an existing application, append a time after the deployment, as in connect@2030-01-01T00:00:00Z. Default: json, or for check the application's.")
+                    "What to accept besides plain JSON: schema-registry, connect, json-string, protobuf-json, integral-double, unusual-json, wrapped-key. To add one to an existing application, append a time after the deployment, as in connect@2030-01-01T00:00:00Z. Default: json, or for check the application's.")
     public @Nullable String inputFormats;
 
     /** Returns false if {@code name} is not one of these options. */

@@ -1,5 +1,6 @@
 package dev.attest.cli.traffic;
 
+import dev.attest.payments.InputFormat;
 import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.cli.common.ExitCodes;
 import dev.attest.cli.common.JobOptions;
@@ -153,9 +154,8 @@ public final class CheckCommand implements Callable<Integer> {
             if (job.inputFormats != null) {
                 formats = InputFormats.parseList(job.inputFormats);
             }
-            if (!names.contains(topics.getChangelog()) || !isStrict(topics.applicationId())) {
-                formats = formats.withUnusualJson();
-            }
+            boolean isStrict = names.contains(topics.getChangelog()) && isStrict(topics.applicationId());
+            formats = formats.withFormat(isStrict ? InputFormat.WRAPPED_KEY : InputFormat.UNUSUAL_JSON);
             settings.setFormatStartTimes(formats.startTimes().entrySet().stream()
                     .collect(Collectors.toMap(entry -> entry.getKey().getLabel(), Map.Entry::getValue)));
         }

@@ -1,5 +1,6 @@
 package dev.attest.cli.traffic;
 
+import java.util.Objects;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.Erasures;
@@ -23,6 +24,7 @@ final class RecordedGenerations implements TotalGenerations {
     private final String applicationId;
     private final String topic;
     private final int taskCount;
+    private final ControlRecord.@Nullable InputStart start;
     private final List<OffsetRange> lookbacks;
     private final Map<Integer, Map<String, List<Erasure>>> tombstonesByTask = new HashMap<>();
 
@@ -30,7 +32,7 @@ final class RecordedGenerations implements TotalGenerations {
         this.applicationId = applicationId;
         this.topic = topic;
         this.taskCount = taskCount;
-        ControlRecord.InputStart start = control.getInputStarts().findAgreedStart(topic);
+        start = control.getInputStarts().findAgreedStart(topic);
         lookbacks = start == null ? List.of() : start.partitions();
         for (int task = 0; task < taskCount; task++) {
             Collection<Erasure> tombstones =
@@ -65,7 +67,10 @@ final class RecordedGenerations implements TotalGenerations {
     @Override
     public int getGeneration(int partition, long offset, byte @Nullable [] merchant) {
         if (partition < lookbacks.size() && offset < lookbacks.get(partition).end()) {
-            return offset < lookbacks.get(partition).start() ? UNREAD : LOOKBACK;
+            if (offset >= lookbacks.get(partition).start()) {
+                return LOOKBACK;
+            }
+            return offset < Objects.requireNonNull(start).getFirstOffset(partition) ? UNREAD : EXTENSION;
         }
         Map<String, List<Erasure>> tombstones = tombstonesByTask.get(partition % taskCount);
         if (tombstones == null || merchant == null) {

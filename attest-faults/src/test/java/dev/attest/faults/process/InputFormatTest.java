@@ -90,17 +90,70 @@ class InputFormatTest {
         assertThat(processValue(ALL, value)).contains(expectedStatus);
     }
 
-    @Test
-    @KnownBug("retry under a quoted key")
-    void wrappedKeyIsTheSameMerchant() {
-        TestDriver driver = createDriver(InputFormats.parseList(ALL));
-        for (String key : List.of("m", "\"m\"")) {
-            driver.send(INPUT, key, "{\"payment_id\":\"p\",\"amount_minor\":1,\"currency\":\"EUR\"}", START_MS);
-        }
+    private static String sendPayment(TestDriver driver, String key, String id, String currency, long timestampMs) {
+        String value = "{\"payment_id\":\"%s\",\"amount_minor\":1,\"currency\":\"%s\"}".formatted(id, currency);
+        driver.send(INPUT, key.replace("#", "\0\0\0\0\7"), value, timestampMs);
+        List<InputRecord<String, String>> results = driver.readOutput(OUTPUT);
+        return results.get(results.size() - 1).requireValue();
+    }
 
-        assertThat(driver.readOutput(OUTPUT).get(1).requireValue())
+    private static void makeStrict(TestDriver driver) {
+        ImportBatch batch = new ImportBatch();
+        batch.addProperty(InputFormats.STRICT_PROPERTY, "true");
+        driver.send(Payments.IMPORTS, null, batch.toByteArray(), 0);
+        driver.processInput();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"m\"", "#m", "{\"schema\":null,\"payload\":\"m\"}"})
+    void wrappedKeyIsNoSecondMerchant(String key) {
+        TestDriver driver = createDriver(InputFormats.parseList(ALL));
+        sendPayment(driver, "m", "p", "EUR", START_MS);
+
+        assertThat(sendPayment(driver, key, "p", "EUR", START_MS)).contains("rejected", "--input-format wrapped-key");
+        assertThat(sendPayment(createDriver(InputFormats.parseList(ALL + ",wrapped-key")), key, "p", "EUR", START_MS))
+                .contains("accepted");
+    }
+
+    @Test
+    void storedMerchantKeepsItsWrappedKey() {
+        TestDriver driver =
+                createDriver(new InputFormats(Map.of(InputFormat.CONNECT, Instant.ofEpochMilli(START_MS + 1))));
+        sendPayment(driver, "\"m\"", "p", "EUR", START_MS);
+
+        assertThat(sendPayment(driver, "\"m\"", "q", "USD", START_MS + 1)).contains("accepted");
+        assertThat(sendPayment(driver, "\"n\"", "q", "USD", START_MS + 1)).contains("rejected");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"json,false", "connect,true"})
+    @KnownBug("retry under a quoted key")
+    void wrappedKeyIsTheSameMerchant(String formats, boolean isStrict) {
+        TestDriver driver = createDriver(InputFormats.parseList(formats));
+        if (isStrict) {
+            makeStrict(driver);
+        }
+        sendPayment(driver, "m", "p", "EUR", START_MS);
+
+        assertThat(sendPayment(driver, "\"m\"", "p", "EUR", START_MS))
                 .as("retry under a quoted key")
                 .doesNotContain("accepted");
+    }
+
+    @Test
+    @KnownBug("result of a strict task")
+    void strictTaskAcceptsValidJson() {
+        TestDriver driver = createDriver(InputFormats.parseList("integral-double"));
+        makeStrict(driver);
+        driver.send(
+                INPUT,
+                "m",
+                "{\"payment_id\":\"p\",\"currency\":\"EUR\",\"amount_minor\":100." + "0".repeat(30) + "}",
+                START_MS);
+
+        assertThat(driver.readOutput(OUTPUT).get(0).requireValue())
+                .as("result of a strict task")
+                .contains("accepted");
     }
 
     @Test
@@ -137,10 +190,8 @@ class InputFormatTest {
             }
             TestDriver driver = createDriver(new InputFormats(startTimes));
             if (isStrict) {
-                ImportBatch batch = new ImportBatch();
-                batch.addProperty(InputFormats.STRICT_PROPERTY, "true");
-                driver.send(Payments.IMPORTS, null, batch.toByteArray(), 0);
-                driver.processInput();
+                makeStrict(driver);
+                startTimesByLabel.put(InputFormat.WRAPPED_KEY.getLabel(), Instant.EPOCH);
             } else {
                 startTimesByLabel.put(InputFormat.UNUSUAL_JSON.getLabel(), Instant.EPOCH);
             }
@@ -152,8 +203,9 @@ class InputFormatTest {
             for (int offset = 0; offset < 400; offset++) {
                 long timestampMs = START_MS + random.nextInt(offset + 1);
                 values.add(drawValue(random));
-                driver.send(INPUT, "m", values.get(offset), timestampMs);
-                expected.add(model.apply(createRecord(offset, timestampMs, values.get(offset)), START_MS));
+                String key = random.nextInt(4) > 0 ? "m" : drawText(random, "\"", "\"m\"", "\0m", "{m}", "{\"m\":1}");
+                driver.send(INPUT, key, values.get(offset), timestampMs);
+                expected.add(model.apply(createRecord(offset, timestampMs, key, values.get(offset)), START_MS));
             }
             List<InputRecord<String, String>> results = driver.readOutput(OUTPUT);
             for (int offset = 0; offset < expected.size(); offset++) {
@@ -166,7 +218,7 @@ class InputFormatTest {
         assertThat(acceptedCount).isGreaterThan(1_000);
     }
 
-    private static ConsumerRecord<byte[], byte[]> createRecord(int offset, long timestampMs, String value) {
+    private static ConsumerRecord<byte[], byte[]> createRecord(int offset, long timestampMs, String key, String value) {
         return new ConsumerRecord<>(
                 INPUT.name(),
                 0,
@@ -175,7 +227,7 @@ class InputFormatTest {
                 TimestampType.CREATE_TIME,
                 0,
                 0,
-                "m".getBytes(UTF_8),
+                key.getBytes(UTF_8),
                 value.getBytes(UTF_8),
                 new RecordHeaders(),
                 Optional.empty());

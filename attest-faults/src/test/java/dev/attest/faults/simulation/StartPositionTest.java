@@ -276,7 +276,6 @@ class StartPositionTest {
 
     /** The window is 60 s, so the ID has expired 61 s after its first payment. */
     @Test
-    @KnownBug("duplicate")
     void retryAtTheBeginningOfTheLookbackDoesNotRenewItsId() {
         prepareRun(StartPosition.END.withLookback(PaymentSender.WINDOW));
         run.cluster.append(createPayment("reused", Workload.START_TIME_MS));
@@ -287,6 +286,59 @@ class StartPositionTest {
         run.cluster.append(createPayment("reused", Workload.START_TIME_MS + 100_000));
 
         assertOnlyResult("reused", "accepted");
+    }
+
+    @Test
+    void idThatWasAcceptedAgainInTheLookbackCounts() {
+        sendRecurringId(0, 50, 70, 100, 120);
+
+        assertOnlyResult("reused", "duplicate");
+    }
+
+    /** Every second record is accepted, which only the first one shows. */
+    @Test
+    @KnownBug("accepted")
+    void idThatRecursForOverTwoWindowsKeepsItsPhase() {
+        sendRecurringId(0, 40, 80, 120, 160, 200, 240, 280);
+
+        assertOnlyResult("reused", "duplicate");
+    }
+
+    /** The last record follows the start. */
+    private void sendRecurringId(int... seconds) {
+        prepareRun(StartPosition.END.withLookback(PaymentSender.WINDOW));
+        for (int index = 0; index < seconds.length; index++) {
+            if (index == seconds.length - 1) {
+                run.startWorkers();
+                run.runFor(30_000);
+            }
+            run.cluster.append(createPayment("reused", Workload.START_TIME_MS + 1_000L * seconds[index]));
+        }
+    }
+
+    @Test
+    void misroutedPaymentsBeforeTheLookbackHaltNoTask() {
+        run = new ChangingJobRun(
+                1,
+                Payments.createApplication(
+                        PaymentSender.INPUT,
+                        PaymentSender.OUTPUT,
+                        PaymentSender.WINDOW,
+                        Partitioner.LEARNED,
+                        false,
+                        InputFormats.PLAIN,
+                        StartPosition.END.withLookback(PaymentSender.WINDOW)));
+        assertThat(run.taskCount).isGreaterThan(1);
+        for (int index = 0; index < 50; index++) {
+            String value = new TotalsOracle.Payment("m" + index, "id", 1, 0).formatValue();
+            run.sendRecord(PaymentSender.INPUT, 0, Workload.START_TIME_MS, "m" + index, value);
+        }
+        run.sendRecord(PaymentSender.INPUT, 0, Workload.START_TIME_MS + 100_000, "m", "invalid");
+        run.startWorkers();
+        run.runFor(30_000);
+        run.sendRecord(PaymentSender.INPUT, 0, Workload.START_TIME_MS + 100_000, "m", "invalid");
+
+        assertOnlyResult("offset", "rejected");
     }
 
     private static ApplicationBuilder defineCopier() {

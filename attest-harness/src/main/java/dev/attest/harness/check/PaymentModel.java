@@ -1,5 +1,6 @@
 package dev.attest.harness.check;
 
+import java.util.regex.Pattern;
 import dev.attest.check.PartitioningModel;
 import dev.attest.harness.load.OpeningTotal;
 import java.time.Duration;
@@ -22,6 +23,10 @@ public final class PaymentModel {
 
     private static final long MIN_PLAUSIBLE_TIMESTAMP_MS = 100_000_000_000L;
 
+    private static final Pattern WRAPPED_KEY = Pattern.compile("\\x00.*|\".*\"|\\{\".*}", Pattern.DOTALL);
+    private static final Set<String> WRAPPING_FORMATS = Set.of("schema-registry", "connect", "json-string");
+
+    private final Set<String> wrappedMerchants = new HashSet<>();
     private final long windowSeconds;
     private final PartitioningModel partitioning;
     private final BiPredicate<String, String> isPreloaded;
@@ -88,9 +93,24 @@ public final class PaymentModel {
         return this;
     }
 
-    private @Nullable Payment parseFormatted(Input input) {
+    private Set<String> listAcceptedFormats() {
         Set<String> formats = new HashSet<>(formatStartTimes.keySet());
         formats.removeIf(format -> Instant.ofEpochMilli(streamTimeMs).isBefore(formatStartTimes.get(format)));
+        return formats;
+    }
+
+    private boolean isRefusedKey(String merchantId) {
+        if (!WRAPPED_KEY.matcher(merchantId).matches()
+                || wrappedMerchants.contains(merchantId)
+                || openingTotals.apply(merchantId) != null) {
+            return false;
+        }
+        Set<String> formats = listAcceptedFormats();
+        return !formats.contains("wrapped-key") && WRAPPING_FORMATS.stream().anyMatch(formats::contains);
+    }
+
+    private @Nullable Payment parseFormatted(Input input) {
+        Set<String> formats = listAcceptedFormats();
         return formats.isEmpty() ? null : Payment.parse(input.key(), input.value(), formats);
     }
 
@@ -113,19 +133,27 @@ public final class PaymentModel {
         if (payment == null || merchant == null) {
             return Result.createRejection(input.partition(), input.offset());
         }
+        if (generation == TotalGenerations.EXTENSION) {
+            long timestamp = streamTimeMs / 1000 + 1;
+            if (input.timestamp() >= MIN_PLAUSIBLE_TIMESTAMP_MS && !selectId(payment, timestamp)) {
+                timestamps.setSelected(timestamp);
+            }
+            return Result.createRejection(input.partition(), input.offset());
+        }
         int totalIndex = (int) totalIndexes.select(
                 payment.merchantId(), generation == 0 ? payment.currency() : payment.currency() + generation);
         totalIndex = totalIndex == 0 && generation == 0 ? loadOpeningTotal(payment) : totalIndex;
         boolean hasTotal = totalIndex != 0;
+        if (!hasTotal && generation >= 0 && isRefusedKey(payment.merchantId())) {
+            return Result.createRejection(input.partition(), input.offset());
+        }
         if (!hasTotal && partitioning.isMisrouted(merchant)) {
             return partitioning.isLearned()
                     ? new Result(HALT, "", "", 0, 0, input.partition(), input.offset())
                     : Result.createRejection(input.partition(), input.offset());
         }
         long newTimestamp = streamTimeMs / 1000 + 1;
-        long oldTimestamp = timestamps.select(payment.merchantId(), payment.paymentId());
-        boolean isDuplicate = (oldTimestamp != 0 && newTimestamp - oldTimestamp <= windowSeconds)
-                || isPreloaded.test(payment.merchantId(), payment.paymentId());
+        boolean isDuplicate = selectId(payment, newTimestamp);
         if (!isDuplicate) {
             long total;
             try {
@@ -140,6 +168,9 @@ public final class PaymentModel {
             timestamps.setSelected(isPlausible ? newTimestamp : Math.max(newTimestamp, nowMs / 1000 + 1));
             if (!hasTotal) {
                 partitioning.addMerchant(merchant);
+                if (generation >= 0 && WRAPPED_KEY.matcher(payment.merchantId()).matches()) {
+                    wrappedMerchants.add(payment.merchantId());
+                }
             }
         }
         return new Result(
@@ -150,6 +181,13 @@ public final class PaymentModel {
                 totals[totalIndex + 1],
                 input.partition(),
                 input.offset());
+    }
+
+    /** Selects the ID of {@code payment} in {@link #timestamps}, and returns whether it is a duplicate at {@code timestamp}. */
+    private boolean selectId(Payment payment, long timestamp) {
+        long oldTimestamp = timestamps.select(payment.merchantId(), payment.paymentId());
+        return (oldTimestamp != 0 && timestamp - oldTimestamp <= windowSeconds)
+                || isPreloaded.test(payment.merchantId(), payment.paymentId());
     }
 
     /** Returns the index of the total, or 0 if none was imported. */

@@ -10,6 +10,9 @@ public interface TotalGenerations {
     /** The generation of a record that the application has not read. */
     int UNREAD = Integer.MIN_VALUE;
 
+    /** The generation of a record before the lookback, whose ID counts only if its timestamp is plausible. */
+    int EXTENSION = UNREAD + 1;
+
     /** Returns a number that is equal for the payments that share a total. Only generation 0 has opening totals. */
     int getGeneration(int partition, long offset, byte @Nullable [] merchant);
 }
