@@ -1,5 +1,9 @@
 package dev.attest;
 
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.runtime.Clock;
+import dev.attest.worker.WorkerAdmission;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.api.Application;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
@@ -46,13 +50,30 @@ public final class Attest {
     }
 
     /**
-     * Lists everything that Kafka lacks for {@code application}, as seen with the credentials of {@code config}. Changes nothing.
+     * Lists everything that Kafka lacks for {@code application}, as seen with the credentials of {@code config}, and then the first
+     * reason for which a worker with an empty disk would be refused or run no task. Writes to no topic of the application.
      *
      * @throws LogException if Kafka cannot be reached
      */
     public static PreflightReport checkCluster(Application application, AttestConfig config) {
-        return Preflight.checkCluster(
-                config, new ApplicationProgram(application, config.getApplicationId()).getTopics());
+        return checkCluster(application, config, null);
+    }
+
+    /** Checks the cluster for a worker that is {@linkplain #start(Application, AttestConfig, WorkerListener, ResultFormat) started} with {@code resultFormat}. */
+    public static PreflightReport checkCluster(Application application, AttestConfig config, @Nullable ResultFormat resultFormat) {
+        ApplicationProgram program = new ApplicationProgram(application, config.getApplicationId());
+        try (SnapshotService snapshots = new SnapshotService(config.getSnapshotSettings())) {
+            WorkerAdmission admission = new WorkerAdmission(
+                    config.getWorkerSettings(),
+                    program,
+                    new FirstStartOptions(config.getSharingApplicationIds(), resultFormat),
+                    snapshots,
+                    Clock.SYSTEM);
+            return Preflight.checkCluster(
+                    config,
+                    program.getTopics(),
+                    (log, description, absentTopics) -> admission.findProblems(log, description, absentTopics, new BlockingScheduling()));
+        }
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.attest.control;
 
+import dev.attest.program.Program;
+import java.util.Set;
 import dev.attest.log.Log;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PublishedOffset;
@@ -40,7 +42,8 @@ public final class FirstStartCheck {
 
     private record Evidence(Map<TopicPartition, PublishedOffset> groupOffsets, boolean isStateFlagSet) {}
 
-    private final ControlReader control;
+    private final ControlView control;
+    private final Runnable requestControlEnd;
     private final Reconciler reconciler;
     private final String groupId;
     private final List<Integer> localPartitions;
@@ -60,26 +63,31 @@ public final class FirstStartCheck {
     private boolean hasSeenChangelogRecords;
     private @Nullable String haltReason;
 
-    /** {@code localPartitions} are the tasks of which this worker's disk has a copy. {@code snapshotSearch} is null without a store. */
+    /** {@code absentTopics} count as empty. {@code requestControlEnd} makes {@code control} catch up again. */
     FirstStartCheck(
             Log log,
-            Topics topics,
-            int partitionCount,
-            List<Integer> localPartitions,
-            @Nullable ResultFormat format,
-            @Nullable Supplier<CompletableFuture<Optional<String>>> snapshotSearch,
-            boolean hasHeldInput,
-            ControlReader control,
+            Program program,
+            ControlRecord.Identity actual,
+            Set<String> absentTopics,
+            RegistrationContext context,
+            ControlView control,
+            Runnable requestControlEnd,
             Scheduling scheduling) {
+        Topics topics = program.getTopics();
+        ResultFormat format = context.firstStart().resultFormat();
+        var search = context.snapshotSearch();
+        int partitionCount = Objects.requireNonNull(actual.topics().get(topics.getChangelog())).partitionCount();
         this.control = control;
-        this.localPartitions = localPartitions;
+        this.requestControlEnd = requestControlEnd;
+        localPartitions = context.localPartitions().get();
         this.scheduling = scheduling;
         this.log = log;
-        this.snapshotSearch = snapshotSearch;
-        mayHaveMirroredOffsets = hasHeldInput && snapshotSearch != null;
+        snapshotSearch = search == null ? null : () -> search.apply(actual.clusterId());
+        mayHaveMirroredOffsets = program.hasHeldInput() && snapshotSearch != null;
         reconciler = new Reconciler(new ControlWriter(log, topics.getControl()), control, scheduling);
         groupId = topics.applicationId();
         requests = streamPartitions(topics.getChangelog(), partitionCount)
+                .filter(partition -> !absentTopics.contains(partition.topic()))
                 .map(partition ->
                         new Request<>("find the end of " + partition, scheduling, () -> log.getOffsets(partition)))
                 .toList();
@@ -92,7 +100,7 @@ public final class FirstStartCheck {
                 scheduling,
                 () -> log.fetchPublishedOffsets(inputs).thenCombine(log.fetchStateFlag(), Evidence::new));
         List<TopicPartition> managedInputs = inputs.stream()
-                .filter(input -> topics.managed().contains(input.topic()))
+                .filter(input -> topics.managed().contains(input.topic()) && !absentTopics.contains(input.topic()))
                 .toList();
         takeover = new Request<>(
                 "search the managed inputs for a takeover",
@@ -143,7 +151,7 @@ public final class FirstStartCheck {
             }
         }
         // Another worker may have started meanwhile. Its identity record precedes all of this evidence.
-        control.requestEnd();
+        requestControlEnd.run();
         return Result.PENDING;
     }
 
@@ -222,6 +230,12 @@ public final class FirstStartCheck {
                         new HaltCause.LostTopics(),
                         RecoveryState.EMPTY.withFormerTopicIds(Map.of()))));
         return reconciler.pollReady();
+    }
+
+    /** Returns the reason of the halts that the next {@link #poll} writes, or null. */
+    @Nullable
+    String getHaltReason() {
+        return haltReason;
     }
 
     /** Returns whether tasks can have state although the topics were empty. */

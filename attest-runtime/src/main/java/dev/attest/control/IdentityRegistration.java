@@ -121,18 +121,8 @@ final class IdentityRegistration implements AutoCloseable {
             return;
         }
         closeMigration();
-        if (keyMoveCheck == null) {
-            checkDefinition(agreement);
-            checkSettings(agreement);
-            keyMoveCheck = new KeyMoveCheck(
-                    program, agreement.getDefinition(), own, getTaskCount(actual), context.hashSearches());
-        }
-        if (!keyMoveCheck.poll()) {
+        if (!pollDefinitionChecks(agreement, actual)) {
             return;
-        }
-        if (registered == null) {
-            PartitionerAdmission.checkNamedPartitioner(
-                    own.partitioner(), agreement, control, getTaskCount(actual), topics);
         }
         // The member record lets the coordinator add an input, so its start precedes that record.
         if (!(isAdmitted || starts.pollAppends()) || !pollMinimumLevel(actual)) {
@@ -145,6 +135,43 @@ final class IdentityRegistration implements AutoCloseable {
         isAdmitted |= membership.poll() && agreement == handledAgreement;
     }
 
+    /** Runs the checks of {@link #poll} for an application that has identity records, and writes nothing. Returns true once they pass. */
+    boolean pollChecks(Identity actual) {
+        if (!control.isCaughtUp()) {
+            return false;
+        }
+        Agreement agreement = control.getAgreement();
+        if (agreement == null) {
+            var unused = pollMigration(control.getIdentities(), actual);
+        } else if (!pollDefinitionChecks(agreement, actual) || !starts.pollOffsets()) {
+            return false;
+        }
+        return control.getFeatureLevel().isAtLeast(context.minLevel())
+                || context.olderWorkerCheck().getAsBoolean();
+    }
+
+    private boolean pollDefinitionChecks(Agreement agreement, Identity actual) {
+        if (keyMoveCheck == null) {
+            checkDefinition(agreement);
+            checkSettings(agreement);
+            keyMoveCheck = new KeyMoveCheck(
+                    program, agreement.getDefinition(), own, getTaskCount(actual), context.hashSearches());
+        }
+        if (!keyMoveCheck.poll()) {
+            return false;
+        }
+        if (registered == null) {
+            PartitionerAdmission.checkNamedPartitioner(
+                    own.partitioner(), agreement, control, getTaskCount(actual), topics);
+        }
+        return true;
+    }
+
+    static String describeLostControlTopic(Topics topics) {
+        return topics.getChangelog() + " has records, but " + topics.getControl().topic()
+                + " has no identity record: the control topic was recreated or emptied. Run 'attest recover' for the options";
+    }
+
     /** Returns whether the control topic is known to hold every live claim. */
     private boolean checkControlTopic(Identity actual) {
         fault = null;
@@ -153,23 +180,12 @@ final class IdentityRegistration implements AutoCloseable {
             return true;
         }
         if (firstStartCheck == null) {
-            var snapshotSearch = context.snapshotSearch();
             firstStartCheck = new FirstStartCheck(
-                    log,
-                    topics,
-                    getTaskCount(actual),
-                    context.localPartitions().get(),
-                    context.firstStart().resultFormat(),
-                    snapshotSearch == null ? null : () -> snapshotSearch.apply(actual.clusterId()),
-                    program.hasHeldInput(),
-                    control,
-                    scheduling);
+                    log, program, actual, Set.of(), context, control, control::requestEnd, scheduling);
         }
         FirstStartCheck.Result result = firstStartCheck.poll();
         if (result == FirstStartCheck.Result.CONTROL_TOPIC_LOST) {
-            fault = topics.getChangelog() + " has records, but "
-                    + topics.getControl().topic()
-                    + " has no identity record: the control topic was recreated or emptied. Run 'attest recover' for the options";
+            fault = describeLostControlTopic(topics);
         }
         return result == FirstStartCheck.Result.FIRST_START
                 && (firstStartCheck.hasFoundEarlierCommits() ? starts.pollAppendsAfterLoss() : pollAdmission(actual));

@@ -236,6 +236,20 @@ public final class LogMonitor implements AutoCloseable {
         return hasChanged || hasSetStateFlag;
     }
 
+    /**
+     * Instead of {@link #poll}, checks {@code latest} against an application that has identity records, and writes nothing. Returns
+     * true once {@link #getFault} has the verdict, and throws as {@link #poll}.
+     */
+    boolean pollChecks(LogDescription latest) {
+        acceptDescription(latest);
+        compareIdentities();
+        if (topicsFault == null && !registration.pollChecks(Objects.requireNonNull(actual))) {
+            return false;
+        }
+        fault = topicsFault != null ? topicsFault : findGrowthFault();
+        return true;
+    }
+
     /** A worker joins despite a fault, in order to report it, unless its records could disturb workers of an older release. */
     private boolean mayHaveOlderWorkers() {
         return !getFeatureLevel().isAtLeast(minLevel)

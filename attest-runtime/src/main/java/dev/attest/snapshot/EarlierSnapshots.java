@@ -15,6 +15,12 @@ public record EarlierSnapshots(SnapshotService service, String applicationId) {
         return service.createJob().runStep(() -> searchStore(uri, clusterId));
     }
 
+    /** Throws if the store at {@code uri} cannot be listed, or would expire the application's objects. Blocks. */
+    public void checkStore(URI uri) throws IOException {
+        var unused = new ChangelogIndex(service.getStore(uri), applicationId).listChangelogs();
+        service.getStore(uri).checkExpiryRules(applicationId + "/");
+    }
+
     private Optional<String> searchStore(URI uri, String clusterId) throws IOException {
         for (UUID changelogId : new ChangelogIndex(service.getStore(uri), applicationId).listChangelogs()) {
             TaskObjects objects = service.openTask(uri, applicationId, changelogId, 0);

@@ -109,41 +109,16 @@ final class ControlLoop extends Loop {
         notifier = new ControlNotifier(log, program.getTopics(), worker, control, this);
         OwnershipContext ownership = new OwnershipContext(worker, control, notifier.getWriter(), new Fencer(log));
         Definition definition = Definition.fromProgram(program);
-        Member member = new Member(
-                worker, settings.workerName(), settings.maxFeatureLevel().getNumber(), definition);
         Supplier<UUID> nonces = () -> RandomIds.createId(random);
-        FeatureLevel minLevel = program.getMinFeatureLevel();
-        if (!settings.maxFeatureLevel().isAtLeast(minLevel)) {
-            throw new ConfigurationException("max.feature.level is " + member.maxLevel()
-                    + ", but this application needs at least " + minLevel.getNumber());
-        }
-        olderWorkers = new OlderWorkerCheck(log, program.getTopics(), minLevel, control, this);
+        olderWorkers = new OlderWorkerCheck(log, program.getTopics(), program.getMinFeatureLevel(), control, this);
         LogMonitor monitor = new LogMonitor(
                 log,
                 program,
                 control,
                 this,
                 settings.logCheckIntervalMs(),
-                new RegistrationContext(
-                        member,
-                        nonces,
-                        taskCount -> new CommittedInputSearch(
-                                log, program.getTopics().getChangelog(), taskCount, this),
-                        taskCount -> new CommittedInputSearch(
-                                log,
-                                program.getTopics().getChangelog(),
-                                taskCount,
-                                this,
-                                program::listInputsWithOtherHash),
-                        environment.directory()::listPartitions,
-                        minLevel,
-                        olderWorkers::poll,
-                        environment.firstStart(),
-                        environment.clock(),
-                        environment.snapshots().getSettings().store() == null
-                                ? null
-                                : new EarlierSnapshots(environment.snapshots(), settings.applicationId())
-                                        ::findSnapshot));
+                new WorkerAdmission(settings, program, environment.firstStart(), environment.snapshots(), environment.clock())
+                        .createContext(log, worker, nonces, environment.directory()::listPartitions, olderWorkers::poll, this));
         stageRemoval = new StageRemovalCheck(
                 control,
                 () -> monitor.getChangelog().getPartitionCount(),

@@ -64,11 +64,11 @@ final class HandoverOptions {
         return true;
     }
 
-    /** Checks the group before {@code starter} creates anything. */
-    RunningWorker startWorker(
-            ConnectionOptions connection,
-            JobOptions job,
-            BiFunction<Application, ResultFormat, RunningWorker> starter) {
+    /** What a worker runs with these options. */
+    record Plan(Application application, ResultFormat resultFormat, @Nullable GroupStart groupStart) {}
+
+    /** Checks the options and the group, and creates nothing in Kafka. */
+    Plan createPlan(ConnectionOptions connection, JobOptions job) {
         StartPosition position = start.createPosition(job.window);
         if (position.kind() != StartPosition.Kind.OLDEST && (groupId != null || awaitsCutover)) {
             throw new ConfigurationException("--start-from excludes " + START_FROM_GROUP + " and " + AWAIT_CUTOVER);
@@ -77,13 +77,23 @@ final class HandoverOptions {
                 ? null
                 : GroupStart.checkGroup(connection, job.inputTopic, groupId, /* startsTasks= */ !awaitsCutover)
                         .orElse(null);
-        RunningWorker worker = starter.apply(
+        return new Plan(
                 job.createApplication(groupStart != null || awaitsCutover, position),
                 new PatternResultFormat(
                         PaymentResults.RESULT_PATTERN,
                         PaymentResults::parsePaymentId,
                         ImportContent::findTakeoverOffsets,
-                        groupStart == null || awaitsCutover ? null : groupStart.fetchStartOffsets()));
+                        groupStart == null || awaitsCutover ? null : groupStart.fetchStartOffsets()),
+                groupStart);
+    }
+
+    RunningWorker startWorker(
+            ConnectionOptions connection,
+            JobOptions job,
+            BiFunction<Application, ResultFormat, RunningWorker> starter) {
+        Plan plan = createPlan(connection, job);
+        RunningWorker worker = starter.apply(plan.application, plan.resultFormat);
+        GroupStart groupStart = plan.groupStart;
         if (groupStart != null) {
             groupStart.startThread(/* startsTasks= */ !awaitsCutover, isOldSystemStopped, job.outputTopic, worker);
         }

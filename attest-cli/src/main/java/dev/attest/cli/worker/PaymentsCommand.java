@@ -53,7 +53,7 @@ public final class PaymentsCommand implements Callable<Integer> {
     @Mixin
     JobOptions job = new JobOptions();
 
-    @Option(names = STATE_DIRECTORY, paramLabel = "DIRECTORY", description = "Required unless --config sets state.dir.")
+    @Option(names = STATE_DIRECTORY, paramLabel = "DIRECTORY", description = "A worker requires it unless --config sets state.dir.")
     @Nullable
     Path stateDirectory;
 
@@ -228,6 +228,14 @@ public final class PaymentsCommand implements Callable<Integer> {
     }
 
     private AttestConfig createConfig() {
+        Map<String, Object> settings = readSettings();
+        if (!settings.containsKey(AttestConfig.STATE_DIR)) {
+            throw new ConfigurationException("--state-directory is required");
+        }
+        return AttestConfig.of(settings);
+    }
+
+    Map<String, Object> readSettings() {
         Map<String, Object> settings = connection.readSettings();
         ConnectionOptions.overrideSetting(settings, AttestConfig.STATE_DIR, stateDirectory);
         ConnectionOptions.overrideSetting(settings, AttestConfig.NUM_STREAM_THREADS, threadCount);
@@ -240,9 +248,6 @@ public final class PaymentsCommand implements Callable<Integer> {
             // 'attest cutover' halts and fences the applications with the same input and output.
             settings.put(AttestConfig.TOPICS_SHARED_WITH, FirstStartOptions.ANY_APPLICATION);
         }
-        if (!settings.containsKey(AttestConfig.STATE_DIR)) {
-            throw new ConfigurationException("--state-directory is required");
-        }
-        return AttestConfig.of(settings);
+        return settings;
     }
 }

@@ -1,9 +1,8 @@
 package dev.attest.cli.worker;
 
 import dev.attest.Attest;
-import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.cli.common.ExitCodes;
-import dev.attest.cli.common.JobOptions;
+import dev.attest.config.AttestConfig;
 import dev.attest.log.PreflightReport;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -12,17 +11,17 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "preflight",
         description =
-                "Lists every version, topic, setting and ACL that Kafka lacks for the payments job. Use the workers' credentials. Changes nothing, and does not compare the job with an existing application.")
+                "Lists every version, topic, setting and ACL that Kafka lacks for the payments job, and why a worker would be refused. Use the workers' options and credentials. Changes nothing, and opens neither the state directory nor a port.")
 public final class PreflightCommand implements Callable<Integer> {
     @Mixin
-    ConnectionOptions connection = new ConnectionOptions();
-
-    @Mixin
-    JobOptions job = new JobOptions();
+    PaymentsCommand worker = new PaymentsCommand();
 
     @Override
     public Integer call() {
-        PreflightReport report = Attest.checkCluster(job.createApplication(), connection.createReachableConfig());
+        AttestConfig config = AttestConfig.of(worker.readSettings());
+        worker.connection.connectAdmin().close();
+        HandoverOptions.Plan plan = worker.handover.createPlan(worker.connection, worker.job);
+        PreflightReport report = Attest.checkCluster(plan.application(), config, plan.resultFormat());
         report.problems().forEach(problem -> System.out.println("PROBLEM: " + problem));
         report.warnings().forEach(warning -> System.out.println("WARNING: " + warning));
         System.out.printf(

@@ -1,8 +1,8 @@
 package dev.attest.faults.library;
 
+import dev.attest.harness.cluster.ClusterAdmin;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@code attest preflight} should pass exactly the command lines with which a worker runs. */
 class PreflightIT {
     private static final String OUTPUT_OPTION = "--output=first-output";
-    private static final String VERDICT = "the verdict of preflight";
 
     @TempDir
     static Path directory;
@@ -44,7 +43,6 @@ class PreflightIT {
     }
 
     @Test
-    @KnownBug("Unknown option")
     void acceptsTheOptionsOfAWorker() {
         first.runCommand("preflight", OUTPUT_OPTION, "--state-directory=" + directory.resolve("state"))
                 .requireExitCode(0);
@@ -52,29 +50,42 @@ class PreflightIT {
 
     /** The brokers' {@code transaction.max.timeout.ms} is 900,000. */
     @Test
-    @KnownBug(VERDICT)
     void reportsATransactionTimeoutThatTheBrokersRefuse() throws IOException {
         Path config = Files.writeString(directory.resolve("timeout"), "producer.transaction.timeout.ms=900001");
 
-        assertReportsProblem(first.runCommand("preflight", OUTPUT_OPTION, "--config=" + config));
+        assertReportsProblem(first.runCommand("preflight", OUTPUT_OPTION, "--config=" + config), "transaction.max.timeout.ms");
     }
 
     @Test
-    @KnownBug(VERDICT)
     void reportsAShorterWindow() {
-        assertReportsProblem(first.runCommand("preflight", OUTPUT_OPTION, "--window=1h"));
+        assertReportsProblem(first.runCommand("preflight", OUTPUT_OPTION, "--window=1h"), "has had a window of");
     }
 
     @Test
-    @KnownBug(VERDICT)
     void reportsASecondApplicationOnTheSameTopics() {
         try (var second = new MigratingApplication(cluster, directory, "second", "first", 1)) {
-            assertReportsProblem(second.runCommand("preflight", OUTPUT_OPTION));
+            assertReportsProblem(second.runCommand("preflight", OUTPUT_OPTION), "so results would repeat");
+            assertThat(ClusterAdmin.getResult(cluster.getAdmin().listTopics().names())).noneMatch(name -> name.endsWith("second-control"));
         }
     }
 
-    private static void assertReportsProblem(CommandResult result) {
-        assertThat(result.output()).containsPattern("(PASSED|FAILED): \\d+ problem");
-        assertThat(result.output()).as(VERDICT).contains("FAILED");
+    @Test
+    void reportsAnAddedFormatWithoutAStartTime() {
+        assertReportsProblem(first.runCommand("preflight", OUTPUT_OPTION, "--input-format=connect"), "a replay would give other results");
+    }
+
+    @Test
+    void passesANewApplicationUnlessItsStartIsRefused() {
+        try (var third = new MigratingApplication(cluster, directory, "third", "third", 1)) {
+            third.runCommand("preflight", "--output=third-output", "--start-from=end").requireExitCode(0);
+
+            assertReportsProblem(
+                    third.runCommand("preflight", "--output=third-output", "--start-from=2999-01-01T00:00:00Z"),
+                    "ahead of the brokers' clock");
+        }
+    }
+
+    private static void assertReportsProblem(CommandResult result, String cause) {
+        assertThat(result.output()).contains("FAILED: 1 problem", cause);
     }
 }

@@ -198,7 +198,7 @@ class SecuredBrokerIT {
     }
 
     private static void checkPreflight(KafkaFixture fixture, Topics topics, AclBinding removed) {
-        List<String> problems = Preflight.checkCluster(AttestConfig.of(fixture.settings), topics)
+        List<String> problems = Preflight.checkCluster(AttestConfig.of(fixture.settings), topics, (log, description, absentTopics) -> List.of())
                 .problems();
         if (removed == null) {
             assertThat(problems).isEmpty();

@@ -1,5 +1,16 @@
 package dev.attest.log.kafka;
 
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import java.util.UUID;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Collections;
+import java.util.HashMap;
+import dev.attest.log.kafka.protocol.Route;
+import dev.attest.log.LogDescription;
+import dev.attest.log.Log;
 import dev.attest.log.Futures;
 import dev.attest.log.PreflightReport;
 import dev.attest.log.Topics;
@@ -15,8 +26,15 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 
-/** Applies the checks of {@link Provisioner} without stopping at the first failure, and changes nothing. */
+/** Applies the checks of {@link Provisioner} without stopping at the first failure, and writes to no topic of the application. */
 public final class Preflight {
+    /** The checks that follow those of the cluster. {@code description} has the {@code absentTopics} as a worker would create them. */
+    @FunctionalInterface
+    public interface ApplicationCheck {
+        List<String> findProblems(Log log, LogDescription description, Set<String> absentTopics);
+    }
+
+    private final Map<String, Integer> absentPartitionCounts = new HashMap<>();
     private final RequestLoop loop;
     private final KafkaConfig config;
     private final Topics topics;
@@ -30,13 +48,45 @@ public final class Preflight {
     }
 
     /** Blocks. Fails like {@link KafkaLog#open} only if the cluster is unreachable or refuses the credentials. */
-    public static PreflightReport checkCluster(KafkaConfig config, Topics topics) {
+    public static PreflightReport checkCluster(KafkaConfig config, Topics topics, ApplicationCheck applicationCheck) {
         try (KafkaLog log = KafkaLog.connect(config, topics.applicationId())) {
             Preflight preflight = new Preflight(log.getRequestLoop(), config, topics);
             preflight.checkSettings(preflight.checkAcls());
+            preflight.checkTransactionTimeout();
+            if (preflight.problems.isEmpty()) {
+                preflight.checkApplication(log, applicationCheck);
+            } else {
+                preflight.warnings.add("The job is compared with the application only once these problems are solved");
+            }
             return new PreflightReport(List.copyOf(preflight.problems), List.copyOf(preflight.warnings));
         } catch (CompletionException e) {
             throw Provisioner.translateFailure(config, "check the Kafka cluster", e);
+        }
+    }
+
+    private void checkApplication(Log log, ApplicationCheck check) {
+        LogDescription existing = log.describeTopics(topics.listAll()).join();
+        SortedMap<String, LogDescription.Topic> described = new TreeMap<>(existing.topics());
+        absentPartitionCounts.keySet().removeAll(described.keySet());
+        absentPartitionCounts.forEach((name, count) ->
+                described.put(name, new LogDescription.Topic(UUID.randomUUID(), Collections.nCopies(count, -1), 0)));
+        problems.addAll(check.findProblems(log, new LogDescription(existing.clusterId(), described), absentPartitionCounts.keySet()));
+    }
+
+    /** Any broker validates the timeout before it finds that it does not coordinate the ID. The one that does stores an unused ID. */
+    private void checkTransactionTimeout() {
+        int timeoutMs = new ClientSettings(config).getTransactionTimeoutMs();
+        var request = new InitProducerIdRequestData()
+                .setTransactionalId(topics.getTransactionalId(UUID.randomUUID()) + "-preflight")
+                .setTransactionTimeoutMs(timeoutMs);
+        if (loop.call(
+                        Route.ANY_BROKER,
+                        loop.getDefaultPolicy(),
+                        new InitProducerIdRequest.Builder(request),
+                        response -> response.errorCounts().containsKey(Errors.INVALID_TRANSACTION_TIMEOUT))
+                .join()) {
+            problems.add("producer.transaction.timeout.ms is " + timeoutMs
+                    + ", which exceeds the brokers' transaction.max.timeout.ms; lower the former or raise the latter");
         }
     }
 
@@ -102,6 +152,7 @@ public final class Preflight {
 
     /** The controller applies the cluster's limits and its creation policy. */
     private void checkCreation(NewTopic topic) {
+        absentPartitionCounts.put(topic.name(), topic.replicasAssignments() == null ? topic.numPartitions() : topic.replicasAssignments().size());
         try {
             TopicCreation.validateCreation(loop, topic).join();
         } catch (CompletionException e) {
