@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.testkit.simulation.StaleBroker;
+import java.util.SplittableRandom;
 import dev.attest.testkit.simulation.DiskFault;
 import dev.attest.testkit.simulation.Scheduler;
 import java.util.Collections;
@@ -15,6 +17,8 @@ final class FaultSchedule {
     private final Fleet fleet;
     private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
     private long generation;
+    private boolean hasStaleBrokers;
+    private boolean isStopping;
 
     FaultSchedule(Environment environment, Fleet fleet) {
         this.environment = environment;
@@ -37,12 +41,42 @@ final class FaultSchedule {
             injectors.operator().makeSettingUnsafe();
         }
         scheduleFault(weighted, injectors);
+        if (hasStaleBrokers) {
+            scheduleStaleBroker();
+        }
+    }
+
+    /** This is no {@link Fault}, because one more of those would change the scenario of every seed. */
+    void enableStaleBrokers() {
+        hasStaleBrokers = true;
+    }
+
+    private void scheduleStaleBroker() {
+        injectLater(scheduler.drawLogUniform(environment.scenario().maxFaultDurationMs()), () -> {
+            long salt = environment.drawSeed();
+            StaleBroker broker = new StaleBroker(
+                    environment.cluster(),
+                    partition -> new SplittableRandom(salt + partition.hashCode()).nextInt(3) == 0,
+                    /* coordinatesGroup= */ scheduler.drawChance(0.33),
+                    scheduler.drawElement(List.of(0.3, 0.9, 1.0)));
+            environment.recorder().note("fault: stale broker", "");
+            environment.cluster().setStaleBroker(broker);
+            undoLater(() -> {
+                environment.cluster().setStaleBroker(null);
+                environment.recorder().note(broker.getAnswerCount() > 0 ? "stale answers" : "no stale answer", "");
+                if (!isStopping) {
+                    scheduleStaleBroker();
+                }
+            });
+        });
     }
 
     /** Ends all faults and cancels those that are prepared. */
     void stop() {
         generation++;
+        isStopping = true;
         List.copyOf(pendingUndos).forEach(Runnable::run);
+        isStopping = false;
         pendingUndos.clear();
         fleet.machines().forEach(machine -> machine.setOnNextStart(process -> {}));
         for (WorkerProcess process : fleet.listProcesses()) {

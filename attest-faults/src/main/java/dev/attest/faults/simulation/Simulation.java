@@ -211,6 +211,12 @@ public final class Simulation {
         return simulation;
     }
 
+    /** Adds brokers that answer from an old view to the faults of this run. */
+    Simulation withStaleBrokers() {
+        faults.enableStaleBrokers();
+        return this;
+    }
+
     private static Scenario drawAtLatestLevel(Scheduler random, int minTaskCount) {
         return Stream.generate(() -> Scenario.draw(random, minTaskCount))
                 .filter(drawn -> drawn.damage() == null && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)

@@ -1,5 +1,6 @@
 package dev.attest.testkit.simulation;
 
+import java.util.function.Function;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -77,6 +78,7 @@ public final class SimulatedCluster {
     private final Set<String> namedStateFlags = new HashSet<>();
     private final Map<UUID, @Nullable String> applicationIdsBySession = new HashMap<>();
     private boolean hidesOtherIds;
+    private @Nullable StaleBroker staleBroker;
     private boolean isStateFlagSet;
     private final Set<@Nullable String> writtenStateFlags = new HashSet<>();
     private @Nullable Route stateFlagRoute;
@@ -293,6 +295,16 @@ public final class SimulatedCluster {
             }
         }
         return new LogDescription(clusterId, described);
+    }
+
+    /** Lets {@code broker} answer requests of all clients, or ends that if it is null. */
+    public void setStaleBroker(@Nullable StaleBroker broker) {
+        staleBroker = broker;
+    }
+
+    /** Returns the stale broker's answer, unless there is none or the request reaches another broker. */
+    <T> Optional<T> askStaleBroker(Function<StaleBroker, @Nullable T> lookup) {
+        return Optional.ofNullable(staleBroker).map(lookup);
     }
 
     /** Returns the mutable offsets of the application's consumer group. */

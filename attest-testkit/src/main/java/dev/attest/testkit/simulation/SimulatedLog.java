@@ -135,7 +135,10 @@ public final class SimulatedLog implements Log {
         return connection.call(
                 new Route(Route.Kind.ADMIN, "topics"),
                 DELIVERY_TIMEOUT_MS,
-                () -> cluster.getPartitionCount(topic) > partitionCount);
+                () -> cluster.askStaleBroker(broker -> broker.describeTopics(List.of(topic)))
+                        .map(description -> description.topics().get(topic))
+                        .map(LogDescription.Topic::getPartitionCount)
+                        .orElseGet(() -> cluster.getPartitionCount(topic)) > partitionCount);
     }
 
     private CompletableFuture<Long> enqueueAppend(TopicPartition partition, ProducerRecord<byte[], byte[]> record) {
@@ -255,6 +258,21 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
+    public CompletableFuture<OffsetRange> getReportedOffsets(TopicPartition partition) {
+        return askDeposedLeader(partition, StaleBroker.Leader::offsets).orElseGet(() -> getOffsets(partition));
+    }
+
+    @Override
+    public CompletableFuture<Long> getReportedStableOffset(TopicPartition partition) {
+        return askDeposedLeader(partition, StaleBroker.Leader::stableOffset).orElseGet(() -> getStableOffset(partition));
+    }
+
+    private <T> Optional<CompletableFuture<T>> askDeposedLeader(TopicPartition partition, Function<StaleBroker.Leader, T> lookup) {
+        return cluster.askStaleBroker(broker -> broker.findLeader(partition))
+                .map(leader -> connection.call(new Route(Route.Kind.ADMIN, partition), DELIVERY_TIMEOUT_MS, () -> lookup.apply(leader)));
+    }
+
+    @Override
     public CompletableFuture<Long> getHighWatermark(TopicPartition partition) {
         return connection.call(
                 new Route(Route.Kind.ADMIN, partition),
@@ -287,7 +305,7 @@ public final class SimulatedLog implements Log {
     @Override
     public CompletableFuture<LogDescription> describeTopics(List<String> topics) {
         return connection.call(
-                new Route(Route.Kind.ADMIN, "topics"), DELIVERY_TIMEOUT_MS, () -> cluster.describeTopics(topics));
+                new Route(Route.Kind.ADMIN, "topics"), DELIVERY_TIMEOUT_MS, () -> cluster.askStaleBroker(broker -> broker.describeTopics(topics)).orElseGet(() -> cluster.describeTopics(topics)));
     }
 
     @Override
@@ -308,8 +326,9 @@ public final class SimulatedLog implements Log {
             List<TopicPartition> partitions) {
         return connection.call(GROUP_ROUTE, DELIVERY_TIMEOUT_MS, () -> {
             Map<TopicPartition, PublishedOffset> offsets = new LinkedHashMap<>();
-            partitions.forEach(partition -> offsets.computeIfAbsent(
-                    partition, cluster.getOffsetLog(applicationId).getOffsets()::get));
+            var group = cluster.askStaleBroker(broker -> applicationId == null ? broker.findGroupOffsets() : null)
+                    .orElse(cluster.getOffsetLog(applicationId).getOffsets());
+            partitions.forEach(partition -> offsets.computeIfAbsent(partition, group::get));
             return offsets;
         });
     }

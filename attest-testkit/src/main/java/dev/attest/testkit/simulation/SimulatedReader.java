@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@code read_committed} consumer. Each cursor fetches batches of random size, up to a bounded number ahead. */
 @SuppressWarnings("FutureReturnValueIgnored") // The callback of a fetch handles both outcomes.
 final class SimulatedReader implements LogReader {
+    private static final long LONG_POLL_MS = 200;
     private static final int MAX_BUFFERED_BATCHES = 2;
     private static final int MAX_BATCH_ENTRIES = 500;
     private static final long NEVER = Long.MAX_VALUE;
@@ -226,6 +227,14 @@ final class SimulatedReader implements LogReader {
                 Batch resolved = new Batch(
                         List.of(), new InputPosition(leader.getOffsets().start(), -1));
                 return new Fetched(resolved, leader, 0);
+            }
+            StaleBroker.Leader deposed = cluster.askStaleBroker(broker -> broker.findLeader(partition))
+                    .filter(stale -> stale.stableOffset() == position.offset())
+                    .orElse(null);
+            if (deposed != null) {
+                nextPollMs = cluster.getScheduler().getMonotonicMs() + LONG_POLL_MS;
+                connection.scheduleInClient(LONG_POLL_MS, this::startFetch);
+                return new Fetched(null, List.of(), leader, deposed.stableOffset(), deposed.offsets().end());
             }
             leader.validatePosition(position);
             int entryLimit = 1 + (int) cluster.getScheduler().drawLogUniform(MAX_BATCH_ENTRIES);
