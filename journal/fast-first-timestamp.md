@@ -8,8 +8,10 @@
 
 **First attempt.** Stream time never passes the workers' clock by over an hour. That stops every task of a slow worker, although its results are right, and broke four tests.
 
-**Fix.** A constant offset expires nothing early; only a gain does. So the first timestamp's lead is committed (`ClockLead`) and added to the workers' clock, and the ordinary limit and dispute apply to the sum. A slow worker still follows live input. The lead ends once the clocks agree.
+**Second attempt.** A constant offset expires nothing early; only a gain does. So the first timestamp's lead was added to the workers' clock. That still stopped a slow worker's backlog, which `ClusterChangeTest.slowWorkerProcessesInputWithoutLongGaps` forbids.
 
-**Tests.** `MissingEvidenceTest.timeGainsAtMostAnHourOnTheWorkerAfterAFastFirstTimestamp` and `slowWorkerFollowsLiveInputFromTheFirstRecordOn`. The former replaces a test that forbade one step of 40 minutes, which the payments rules permit under right clocks too. `fastFirstTimestampExpiresNoImportedId` passed before: an import gives the task its first time.
+**Fix.** The lead is committed (`ClockLead`), and the limit applies only from the time at which the first entry can expire: the first timestamp plus the shortest lifetime of any store. A slow worker follows live input for good, and any backlog for one window. The lead ends once the clocks agree.
 
-**Cost.** Under workers that are over an hour slow, a backlog of over an hour that begins beyond their clock waits as `CLOCK_DISAGREEMENT`, as one that begins before it already did.
+**Tests.** `MissingEvidenceTest.noEntryExpiresEarlyAfterAFastFirstTimestamp` and `slowWorkerFollowsLiveInputFromTheFirstRecordOn`. The former replaces a test that forbade one step of 40 minutes, which the payments rules permit under right clocks too. `fastFirstTimestampExpiresNoImportedId` needed no fix: an import gives the task its first time.
+
+**Cost.** If the workers are over an hour slow from the first start on, and the task has begun with a backlog of over an hour, it waits as `CLOCK_DISAGREEMENT` one window later.

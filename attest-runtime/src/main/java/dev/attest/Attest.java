@@ -1,9 +1,5 @@
 package dev.attest;
 
-import dev.attest.runtime.BlockingScheduling;
-import dev.attest.runtime.Clock;
-import dev.attest.worker.WorkerAdmission;
-import dev.attest.snapshot.SnapshotService;
 import dev.attest.api.Application;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
@@ -13,7 +9,11 @@ import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.LogException;
 import dev.attest.log.PreflightReport;
 import dev.attest.log.kafka.Preflight;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.runtime.Clock;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.task.WorkerListener;
+import dev.attest.worker.WorkerAdmission;
 import org.jspecify.annotations.Nullable;
 
 /** Starts workers. Run any number of them with the same {@code application.id}; they share its tasks. */
@@ -60,7 +60,8 @@ public final class Attest {
     }
 
     /** Checks the cluster for a worker that is {@linkplain #start(Application, AttestConfig, WorkerListener, ResultFormat) started} with {@code resultFormat}. */
-    public static PreflightReport checkCluster(Application application, AttestConfig config, @Nullable ResultFormat resultFormat) {
+    public static PreflightReport checkCluster(
+            Application application, AttestConfig config, @Nullable ResultFormat resultFormat) {
         ApplicationProgram program = new ApplicationProgram(application, config.getApplicationId());
         try (SnapshotService snapshots = new SnapshotService(config.getSnapshotSettings())) {
             WorkerAdmission admission = new WorkerAdmission(
@@ -72,7 +73,8 @@ public final class Attest {
             return Preflight.checkCluster(
                     config,
                     program.getTopics(),
-                    (log, description, absentTopics) -> admission.findProblems(log, description, absentTopics, new BlockingScheduling()));
+                    (log, description, absentTopics) ->
+                            admission.findProblems(log, description, absentTopics, new BlockingScheduling()));
         }
     }
 

@@ -12,7 +12,8 @@ import java.time.Instant;
  * @param allowsDeletedRecords whether the worker starts although Kafka can have deleted records of the lookback
  * @param extension the event time before the lookback whose records go to {@link Processor#processLookbackExtension}
  */
-public record StartPosition(Kind kind, Instant timestamp, Duration lookback, boolean allowsDeletedRecords, Duration extension) {
+public record StartPosition(
+        Kind kind, Instant timestamp, Duration lookback, boolean allowsDeletedRecords, Duration extension) {
     /** The oldest retained record of each partition, which is the default. */
     public static final StartPosition OLDEST = new StartPosition(Kind.OLDEST, Instant.EPOCH, Duration.ZERO, false);
 

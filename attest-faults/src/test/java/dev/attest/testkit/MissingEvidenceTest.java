@@ -1,6 +1,5 @@
 package dev.attest.testkit;
 
-import dev.attest.api.WindowedSetSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
+import dev.attest.api.WindowedSetSpec;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.HaltPrediction;
@@ -54,6 +54,8 @@ class MissingEvidenceTest {
     private static final Topic<String, String> OUTPUT = Topic.of("output", Serdes.String(), Serdes.String());
     private static final Topic<String, String> TIMED = Topic.of("timed", Serdes.String(), Serdes.String());
     private static final TimerSpec<String> TIMERS = TimerSpec.of("timers", Serdes.String());
+    private static final WindowedSetSpec<String, String> IDS =
+            WindowedSetSpec.of("ids", Serdes.String(), Serdes.String(), Duration.ofHours(2));
     private static final Topics TOPICS = new Topics(
             TestDriver.APPLICATION_ID, List.of(), List.of(INPUT.name(), ADDED.name(), OUTPUT.name()), List.of());
     private static final int TASK_COUNT = 2;
@@ -92,50 +94,55 @@ class MissingEvidenceTest {
 
     /** The brokers are 4 hours fast, the producer's clock rises to theirs in steps, and the worker is right. */
     @Test
-    void timeGainsAtMostAnHourOnTheWorkerAfterAFastFirstTimestamp() {
+    void noEntryExpiresEarlyAfterAFastFirstTimestamp() {
         cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 240 * MINUTE_MS);
         IntStream.range(0, 4).forEach(step -> appendRecord(INPUT, 0, "key", (90 + step * 50L) * MINUTE_MS));
         for (long offsetMinutes : new long[] {0, 0, -25}) {
             workerClockOffsetMs = offsetMinutes * MINUTE_MS;
-            restartWorker(defineForwarding());
+            restartWorker(defineDeduplication());
 
-            assertThat(readResults()).as("results with a worker offset of %d minutes", offsetMinutes).hasSize(2);
+            assertThat(readResults())
+                    .as("results with a worker offset of %d minutes", offsetMinutes)
+                    .containsExactly("accepted", "duplicate", "duplicate");
         }
 
         workerClockOffsetMs = 240 * MINUTE_MS;
-        restartWorker(defineForwarding());
+        restartWorker(defineDeduplication());
         assertThat(readResults()).as("results once the clocks agree").hasSize(4);
+    }
+
+    private static ApplicationBuilder defineDeduplication() {
+        return createBuilder()
+                .addStore(IDS)
+                .addInput(
+                        INPUT,
+                        task -> record -> task.getOutput(OUTPUT)
+                                .emit("key", task.getWindowedSet(IDS).add("key", "id") ? "accepted" : "duplicate"));
     }
 
     @Test
     void slowWorkerFollowsLiveInputFromTheFirstRecordOn() {
         workerClockOffsetMs = -240 * MINUTE_MS;
-        for (int step = 0; step < 4; step++) {
+        for (int step = 0; step < 5; step++) {
             appendRecord(INPUT, 0, "key", 0);
-            restartWorker(defineForwarding());
+            restartWorker(defineDeduplication());
             worker.kill();
             scheduler.runFor(40 * MINUTE_MS);
         }
 
-        assertThat(readResults()).hasSize(4);
+        assertThat(readResults()).hasSize(5);
     }
 
     @Test
     void fastFirstTimestampExpiresNoImportedId() {
         cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 240 * MINUTE_MS);
-        var ids = WindowedSetSpec.of("ids", Serdes.String(), Serdes.String(), Duration.ofHours(2));
         appendRecord(ADDED, 0, "key", 0);
         appendRecord(INPUT, 0, "key", 240 * MINUTE_MS);
-        restartWorker(createBuilder()
-                .addStore(ids)
+        restartWorker(defineDeduplication()
                 .addInput(
                         ADDED,
                         InputMode.PRIORITY,
-                        task -> record -> task.getWindowedSet(ids).restorePair("key", "id", record.getTimestampMs()))
-                .addInput(
-                        INPUT,
-                        task -> record -> task.getOutput(OUTPUT)
-                                .emit("key", task.getWindowedSet(ids).add("key", "id") ? "accepted" : "duplicate")));
+                        task -> record -> task.getWindowedSet(IDS).restorePair("key", "id", record.getTimestampMs())));
 
         assertThat(readResults()).doesNotContain("accepted");
     }

@@ -238,7 +238,8 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
                 String label = InputFormat.WRAPPED_KEY.getLabel();
                 return writeRejected(
                         ResultCounters.describeCause(label),
-                        "key must be the plain merchant ID, without quotes, an envelope or a prefix; see --input-format " + label,
+                        "key must be the plain merchant ID, without quotes, an envelope or a prefix; see --input-format "
+                                + label,
                         offset);
             }
             OptionalInt expected = partitionCheck.findExpectedPartition(newMerchant, hasTotal);

@@ -272,8 +272,7 @@ final class StateContext {
                     if (!start.partitions().isEmpty()
                             && definitions.get(index).isInput(start.topic())
                             && (index == 0 || !definitions.get(index - 1).isInput(start.topic()))) {
-                        log.readBack(log.getControlWriter()
-                                .append(start.withNonce(createId())));
+                        log.readBack(log.getControlWriter().append(start.withNonce(createId())));
                     }
                 }
                 log.readBack(log.getControlWriter()

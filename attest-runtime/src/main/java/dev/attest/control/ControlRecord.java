@@ -285,7 +285,9 @@ public sealed interface ControlRecord {
      * @param nonce makes the key unique to one append attempt, so that compaction keeps the record that counts
      * @param partitions by partition: the offsets of the lookback, which ends at the start. It is empty for the oldest records
      */
-    record InputStart(UUID nonce, String topic, UUID topicId, List<OffsetRange> partitions, Optional<List<Long>> extensionOffsets) implements ControlRecord {
+    record InputStart(
+            UUID nonce, String topic, UUID topicId, List<OffsetRange> partitions, Optional<List<Long>> extensionOffsets)
+            implements ControlRecord {
         public InputStart(UUID nonce, String topic, UUID topicId, List<OffsetRange> partitions) {
             this(nonce, topic, topicId, partitions, Optional.empty());
         }
@@ -296,7 +298,9 @@ public sealed interface ControlRecord {
 
         /** Returns the first offset to read, which is that of the lookback's extension if there is one. */
         public long getFirstOffset(int partition) {
-            return extensionOffsets.map(offsets -> offsets.get(partition)).orElse(partitions.get(partition).start());
+            return extensionOffsets
+                    .map(offsets -> offsets.get(partition))
+                    .orElse(partitions.get(partition).start());
         }
     }
 

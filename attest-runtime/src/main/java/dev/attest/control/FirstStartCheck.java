@@ -1,11 +1,10 @@
 package dev.attest.control;
 
-import dev.attest.program.Program;
-import java.util.Set;
 import dev.attest.log.Log;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
+import dev.attest.program.Program;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -76,7 +76,8 @@ public final class FirstStartCheck {
         Topics topics = program.getTopics();
         ResultFormat format = context.firstStart().resultFormat();
         var search = context.snapshotSearch();
-        int partitionCount = Objects.requireNonNull(actual.topics().get(topics.getChangelog())).partitionCount();
+        int partitionCount = Objects.requireNonNull(actual.topics().get(topics.getChangelog()))
+                .partitionCount();
         this.control = control;
         this.requestControlEnd = requestControlEnd;
         localPartitions = context.localPartitions().get();

@@ -168,7 +168,8 @@ final class IdentityRegistration implements AutoCloseable {
     }
 
     static String describeLostControlTopic(Topics topics) {
-        return topics.getChangelog() + " has records, but " + topics.getControl().topic()
+        return topics.getChangelog() + " has records, but "
+                + topics.getControl().topic()
                 + " has no identity record: the control topic was recreated or emptied. Run 'attest recover' for the options";
     }
 

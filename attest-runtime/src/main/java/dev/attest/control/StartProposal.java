@@ -1,6 +1,5 @@
 package dev.attest.control;
 
-import java.util.Optional;
 import dev.attest.api.StartPosition;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord.InputStart;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -120,9 +120,7 @@ final class StartProposal {
         LOGGER.info("Proposing that input {} starts at {}", topic, program.getStartPosition(topic));
         ControlWriter writer = new ControlWriter(log, program.getTopics().getControl());
         return new Request<>(
-                "propose the start of topic " + topic,
-                scheduling,
-                () -> writer.append(start.withNonce(nonces.get())));
+                "propose the start of topic " + topic, scheduling, () -> writer.append(start.withNonce(nonces.get())));
     }
 
     private CompletableFuture<InputStart> resolveStart(String topic) {
@@ -140,7 +138,9 @@ final class StartProposal {
                             topic,
                             input.id(),
                             outcomes.stream().map(StartSearch.Outcome::lookback).toList(),
-                            Optional.of(outcomes.stream().map(StartSearch.Outcome::firstOffset).toList())));
+                            Optional.of(outcomes.stream()
+                                    .map(StartSearch.Outcome::firstOffset)
+                                    .toList())));
         });
     }
 
@@ -152,7 +152,8 @@ final class StartProposal {
                         .get());
     }
 
-    private CompletableFuture<List<StartSearch.Outcome>> searchPartitions(String topic, int partitionCount, long brokerTimeMs) {
+    private CompletableFuture<List<StartSearch.Outcome>> searchPartitions(
+            String topic, int partitionCount, long brokerTimeMs) {
         List<CompletableFuture<StartSearch.Outcome>> outcomes = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> new StartSearch(
                                 log,
@@ -169,9 +170,7 @@ final class StartProposal {
                             .filter(Objects::nonNull)
                             .findFirst()
                             .ifPresent(reason -> refusal = reason);
-                    return outcomes.stream()
-                            .map(CompletableFuture::join)
-                            .toList();
+                    return outcomes.stream().map(CompletableFuture::join).toList();
                 });
     }
 }

@@ -30,7 +30,10 @@ final class StartSearch {
      * @param firstOffset where the lookback's extension begins
      * @param refusal why the worker must not use the offsets, or null
      */
-    record Outcome(OffsetRange lookback, long firstOffset, @Nullable String refusal) {
+    record Outcome(
+            OffsetRange lookback,
+            long firstOffset,
+            @Nullable String refusal) {
         Outcome(OffsetRange lookback, @Nullable String refusal) {
             this(lookback, lookback.start(), refusal);
         }
@@ -133,11 +136,10 @@ final class StartSearch {
             return CompletableFuture.completedFuture(new Outcome(lookback, null));
         }
         long timeMs = Math.max(0, lookbackTimeMs - position.extension().toMillis());
-        return findFirstRecord(timeMs, lookback.start())
-                .thenCombine(log.getOffsets(partition), (first, retained) -> {
-                    long minOffset = retained.start() == 0 ? 0 : (retained.start() + lookback.start() + 1) / 2;
-                    return new Outcome(lookback, Math.min(lookback.start(), Math.max(first.offset, minOffset)), null);
-                });
+        return findFirstRecord(timeMs, lookback.start()).thenCombine(log.getOffsets(partition), (first, retained) -> {
+            long minOffset = retained.start() == 0 ? 0 : (retained.start() + lookback.start() + 1) / 2;
+            return new Outcome(lookback, Math.min(lookback.start(), Math.max(first.offset, minOffset)), null);
+        });
     }
 
     private CompletableFuture<Outcome> lookBackToOldest(long startOffset, String cause) {

@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import dev.attest.log.OffsetRange;
 import dev.attest.api.Application;
 import dev.attest.api.Handover;
 import dev.attest.api.InputMode;
@@ -10,6 +9,7 @@ import dev.attest.log.FetchedRecords;
 import dev.attest.log.InputGaps;
 import dev.attest.log.InputNames;
 import dev.attest.log.LogReader;
+import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Request;

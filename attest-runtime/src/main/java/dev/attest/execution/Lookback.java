@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import java.util.Optional;
 import dev.attest.control.ControlRecord;
 import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
@@ -9,6 +8,7 @@ import dev.attest.program.ProcessingException;
 import dev.attest.store.CommitField;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;

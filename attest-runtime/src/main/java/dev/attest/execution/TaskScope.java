@@ -337,7 +337,10 @@ final class TaskScope implements TaskContext {
         areStoreTimesStarted = true;
         application.stores().stream()
                 .filter(store -> TimeJumpReporter.getLifetimeMs(store) < Long.MAX_VALUE)
-                .forEach(store -> time.getStoreTime(store.name()).startCorrection());
+                .forEach(store -> {
+                    time.getStoreTime(store.name()).startCorrection();
+                    time.getClockLead().addLifetime(TimeJumpReporter.getLifetimeMs(store));
+                });
     }
 
     /** Returns {@code progress} with the state of the task's times. */

@@ -186,14 +186,14 @@ public final class TaskTime {
         return isClockDisputed;
     }
 
-    /** Returns {@code workerTimeMs} plus the task's {@link ClockLead}. */
-    long correctWorkerTimeMs(long workerTimeMs) {
-        return clockLead.correctWorkerTimeMs(workerTimeMs, getLatestTimeMs());
+    ClockLead getClockLead() {
+        return clockLead;
     }
 
     /** Returns {@code progress} with the clock's dispute and lead, and the corrections, in the form that {@code level} permits. */
     InputProgress saveFields(InputProgress progress, FeatureLevel level, long workerTimeMs, long brokerTimeMs) {
-        InputProgress saved = ClockDispute.updateField(progress, level, getLatestTimeMs(), correctWorkerTimeMs(workerTimeMs), brokerTimeMs);
+        InputProgress saved = ClockDispute.updateField(progress, level, getLatestTimeMs(), workerTimeMs, brokerTimeMs);
+        clockLead.update(workerTimeMs, getLatestTimeMs());
         isClockDisputed = ClockDispute.isOpenIn(saved);
         return EpochCorrection.saveField(clockLead.saveAttribute(saved), corrections, level);
     }

@@ -34,17 +34,23 @@ final class TimeJumpCheck {
     }
 
     /**
-     * Returns the highest time that needs no wait. The workers' limit includes the {@link ClockLead}, so a task's time passes it only
-     * under slower workers. That is the ordinary input of slow workers, so from then on only a jump waits, unless a {@link ClockDispute} is open.
+     * Returns the highest time that needs no wait. A task's time passes the workers' limit only with its first timestamp, or
+     * under other workers. That is the ordinary input of slow workers, so from then on only a jump or the limit of the {@link
+     * ClockLead} waits, unless a {@link ClockDispute} is open.
      */
     static long computeLimitMs(TaskTime time, long workerTimeMs) {
         long latestMs = time.getLatestTimeMs();
+        time.getClockLead().update(workerTimeMs, latestMs);
         if (latestMs == 0) {
             return Long.MAX_VALUE;
         }
-        long workerLimitMs = time.correctWorkerTimeMs(workerTimeMs) + TaskTime.MAX_LEAD_MS;
+        long workerLimitMs = workerTimeMs + TaskTime.MAX_LEAD_MS;
         return latestMs > workerLimitMs + HYSTERESIS_MS && !time.isClockDisputed()
-                ? latestMs + TaskTime.MAX_LEAD_MS
+                ? Math.max(
+                        latestMs,
+                        Math.min(
+                                latestMs + TaskTime.MAX_LEAD_MS,
+                                time.getClockLead().computeLimitMs(workerTimeMs)))
                 : Math.max(latestMs, workerLimitMs);
     }
 

@@ -2,16 +2,12 @@ package dev.attest.worker;
 
 import dev.attest.audit.PartitionMonitor;
 import dev.attest.audit.TruncationAudit;
-import dev.attest.changelog.CommittedInputSearch;
 import dev.attest.changelog.UnreadInputSearch;
-import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlNotifier;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord;
-import dev.attest.control.ControlRecord.Member;
 import dev.attest.control.Definition;
 import dev.attest.control.LogMonitor;
-import dev.attest.control.RegistrationContext;
 import dev.attest.control.StageRemovalCheck;
 import dev.attest.control.UpgradeCoordinator;
 import dev.attest.control.UpgradeStatus;
@@ -33,11 +29,9 @@ import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.snapshot.ContextWriter;
-import dev.attest.snapshot.EarlierSnapshots;
 import dev.attest.snapshot.RestoreSignal;
 import dev.attest.snapshot.RestoreWatch;
 import dev.attest.snapshot.TakeoverWatch;
-import dev.attest.store.FeatureLevel;
 import dev.attest.task.CopyReport;
 import dev.attest.task.DiskSpace;
 import dev.attest.task.Resumption;
@@ -117,8 +111,19 @@ final class ControlLoop extends Loop {
                 control,
                 this,
                 settings.logCheckIntervalMs(),
-                new WorkerAdmission(settings, program, environment.firstStart(), environment.snapshots(), environment.clock())
-                        .createContext(log, worker, nonces, environment.directory()::listPartitions, olderWorkers::poll, this));
+                new WorkerAdmission(
+                                settings,
+                                program,
+                                environment.firstStart(),
+                                environment.snapshots(),
+                                environment.clock())
+                        .createContext(
+                                log,
+                                worker,
+                                nonces,
+                                environment.directory()::listPartitions,
+                                olderWorkers::poll,
+                                this));
         stageRemoval = new StageRemovalCheck(
                 control,
                 () -> monitor.getChangelog().getPartitionCount(),

@@ -1,9 +1,6 @@
 package dev.attest.worker;
 
 import dev.attest.changelog.CommittedInputSearch;
-import dev.attest.runtime.WorkerSettings;
-import dev.attest.snapshot.EarlierSnapshots;
-import dev.attest.store.FeatureLevel;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.AdmissionPreview;
 import dev.attest.control.ControlReader;
@@ -19,7 +16,10 @@ import dev.attest.program.Program;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.snapshot.EarlierSnapshots;
 import dev.attest.snapshot.SnapshotService;
+import dev.attest.store.FeatureLevel;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -32,7 +32,11 @@ import java.util.function.Supplier;
 
 /** Gives the checks of a starting worker their inputs, for the worker itself and for a preflight. */
 public record WorkerAdmission(
-        WorkerSettings settings, Program program, FirstStartOptions firstStart, SnapshotService snapshots, Clock clock) {
+        WorkerSettings settings,
+        Program program,
+        FirstStartOptions firstStart,
+        SnapshotService snapshots,
+        Clock clock) {
 
     /** Throws {@link ConfigurationException} if the settings forbid the feature level that the program needs. */
     RegistrationContext createContext(
@@ -54,7 +58,8 @@ public record WorkerAdmission(
                 member,
                 nonces,
                 taskCount -> new CommittedInputSearch(log, changelog, taskCount, scheduling),
-                taskCount -> new CommittedInputSearch(log, changelog, taskCount, scheduling, program::listInputsWithOtherHash),
+                taskCount -> new CommittedInputSearch(
+                        log, changelog, taskCount, scheduling, program::listInputsWithOtherHash),
                 localPartitions,
                 minLevel,
                 olderWorkerCheck,
@@ -74,10 +79,10 @@ public record WorkerAdmission(
         try (ControlReader control = absentTopics.contains(topics.getControl().topic())
                         ? null
                         : new ControlReader(log, topics.getControl(), scheduling);
-                OlderWorkerCheck olderWorkers =
-                        control == null || absentTopics.contains(topics.getHeartbeat().topic())
-                                ? null
-                                : new OlderWorkerCheck(log, topics, program.getMinFeatureLevel(), control, scheduling)) {
+                OlderWorkerCheck olderWorkers = control == null
+                                || absentTopics.contains(topics.getHeartbeat().topic())
+                        ? null
+                        : new OlderWorkerCheck(log, topics, program.getMinFeatureLevel(), control, scheduling)) {
             RegistrationContext context = createContext(
                     log,
                     new WorkerId(UUID.randomUUID(), UUID.randomUUID()),
@@ -85,7 +90,9 @@ public record WorkerAdmission(
                     List::of,
                     () -> olderWorkers == null || olderWorkers.poll(),
                     scheduling);
-            Optional.ofNullable(new AdmissionPreview(log, program, description, absentTopics, control, context, scheduling).findObjection())
+            Optional.ofNullable(
+                            new AdmissionPreview(log, program, description, absentTopics, control, context, scheduling)
+                                    .findObjection())
                     .ifPresent(problems::add);
         } catch (ConfigurationException e) {
             problems.add(String.valueOf(e.getMessage()));

@@ -1,6 +1,5 @@
 package dev.attest.cli.traffic;
 
-import dev.attest.payments.InputFormat;
 import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.cli.common.ExitCodes;
 import dev.attest.cli.common.JobOptions;
@@ -19,6 +18,7 @@ import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.migration.ApplicationTasks;
+import dev.attest.payments.InputFormat;
 import dev.attest.payments.InputFormats;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;

@@ -1,6 +1,5 @@
 package dev.attest.cli.traffic;
 
-import java.util.Objects;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.Erasures;
@@ -12,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;

@@ -65,7 +65,10 @@ final class HandoverOptions {
     }
 
     /** What a worker runs with these options. */
-    record Plan(Application application, ResultFormat resultFormat, @Nullable GroupStart groupStart) {}
+    record Plan(
+            Application application,
+            ResultFormat resultFormat,
+            @Nullable GroupStart groupStart) {}
 
     /** Checks the options and the group, and creates nothing in Kafka. */
     Plan createPlan(ConnectionOptions connection, JobOptions job) {

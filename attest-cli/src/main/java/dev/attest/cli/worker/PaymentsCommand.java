@@ -53,7 +53,10 @@ public final class PaymentsCommand implements Callable<Integer> {
     @Mixin
     JobOptions job = new JobOptions();
 
-    @Option(names = STATE_DIRECTORY, paramLabel = "DIRECTORY", description = "A worker requires it unless --config sets state.dir.")
+    @Option(
+            names = STATE_DIRECTORY,
+            paramLabel = "DIRECTORY",
+            description = "A worker requires it unless --config sets state.dir.")
     @Nullable
     Path stateDirectory;
 

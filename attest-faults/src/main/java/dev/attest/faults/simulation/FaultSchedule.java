@@ -1,13 +1,13 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.testkit.simulation.StaleBroker;
-import java.util.SplittableRandom;
 import dev.attest.testkit.simulation.DiskFault;
 import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.StaleBroker;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** Injects random faults at random times, and undoes each after a random duration or when the faults stop. */

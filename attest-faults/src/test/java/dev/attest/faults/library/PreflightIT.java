@@ -1,9 +1,9 @@
 package dev.attest.faults.library;
 
-import dev.attest.harness.cluster.ClusterAdmin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.process.CommandResult;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +53,8 @@ class PreflightIT {
     void reportsATransactionTimeoutThatTheBrokersRefuse() throws IOException {
         Path config = Files.writeString(directory.resolve("timeout"), "producer.transaction.timeout.ms=900001");
 
-        assertReportsProblem(first.runCommand("preflight", OUTPUT_OPTION, "--config=" + config), "transaction.max.timeout.ms");
+        assertReportsProblem(
+                first.runCommand("preflight", OUTPUT_OPTION, "--config=" + config), "transaction.max.timeout.ms");
     }
 
     @Test
@@ -65,19 +66,23 @@ class PreflightIT {
     void reportsASecondApplicationOnTheSameTopics() {
         try (var second = new MigratingApplication(cluster, directory, "second", "first", 1)) {
             assertReportsProblem(second.runCommand("preflight", OUTPUT_OPTION), "so results would repeat");
-            assertThat(ClusterAdmin.getResult(cluster.getAdmin().listTopics().names())).noneMatch(name -> name.endsWith("second-control"));
+            assertThat(ClusterAdmin.getResult(cluster.getAdmin().listTopics().names()))
+                    .noneMatch(name -> name.endsWith("second-control"));
         }
     }
 
     @Test
     void reportsAnAddedFormatWithoutAStartTime() {
-        assertReportsProblem(first.runCommand("preflight", OUTPUT_OPTION, "--input-format=connect"), "a replay would give other results");
+        assertReportsProblem(
+                first.runCommand("preflight", OUTPUT_OPTION, "--input-format=connect"),
+                "a replay would give other results");
     }
 
     @Test
     void passesANewApplicationUnlessItsStartIsRefused() {
         try (var third = new MigratingApplication(cluster, directory, "third", "third", 1)) {
-            third.runCommand("preflight", "--output=third-output", "--start-from=end").requireExitCode(0);
+            third.runCommand("preflight", "--output=third-output", "--start-from=end")
+                    .requireExitCode(0);
 
             assertReportsProblem(
                     third.runCommand("preflight", "--output=third-output", "--start-from=2999-01-01T00:00:00Z"),

@@ -198,7 +198,8 @@ class SecuredBrokerIT {
     }
 
     private static void checkPreflight(KafkaFixture fixture, Topics topics, AclBinding removed) {
-        List<String> problems = Preflight.checkCluster(AttestConfig.of(fixture.settings), topics, (log, description, absentTopics) -> List.of())
+        List<String> problems = Preflight.checkCluster(
+                        AttestConfig.of(fixture.settings), topics, (log, description, absentTopics) -> List.of())
                 .problems();
         if (removed == null) {
             assertThat(problems).isEmpty();

@@ -25,7 +25,8 @@ class StaleMetadataTest {
     @Test
     void promisesHoldWhileTheInputsOfAnEventTimeJobGrow() {
         List<EventTimeWorkload.Topology> topologies = List.of(EventTimeWorkload.Topology.values());
-        runSeeds(seed -> Simulation.createWithGrowingInputs(seed, topologies.get((int) (seed % topologies.size())), null));
+        runSeeds(seed ->
+                Simulation.createWithGrowingInputs(seed, topologies.get((int) (seed % topologies.size())), null));
     }
 
     private static void runSeeds(LongFunction<Simulation> createRun) {
@@ -35,7 +36,12 @@ class StaleMetadataTest {
                 .parallel()
                 .map(seed -> {
                     try {
-                        return createRun.apply(seed).withStaleBrokers().run().getCounts().getOrDefault("stale answers", 0L);
+                        return createRun
+                                .apply(seed)
+                                .withStaleBrokers()
+                                .run()
+                                .getCounts()
+                                .getOrDefault("stale answers", 0L);
                     } catch (AssertionError | RuntimeException e) {
                         failures.put(seed, e.toString());
                         return 0;

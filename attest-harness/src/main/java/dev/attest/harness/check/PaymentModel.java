@@ -1,6 +1,5 @@
 package dev.attest.harness.check;
 
-import java.util.regex.Pattern;
 import dev.attest.check.PartitioningModel;
 import dev.attest.harness.load.OpeningTotal;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -1,30 +1,30 @@
 package dev.attest.log.kafka;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.InitProducerIdRequest;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import java.util.UUID;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Collections;
-import java.util.HashMap;
-import dev.attest.log.kafka.protocol.Route;
-import dev.attest.log.LogDescription;
-import dev.attest.log.Log;
 import dev.attest.log.Futures;
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
 import dev.attest.log.PreflightReport;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.Route;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
 
 /** Applies the checks of {@link Provisioner} without stopping at the first failure, and writes to no topic of the application. */
 public final class Preflight {
@@ -70,7 +70,8 @@ public final class Preflight {
         absentPartitionCounts.keySet().removeAll(described.keySet());
         absentPartitionCounts.forEach((name, count) ->
                 described.put(name, new LogDescription.Topic(UUID.randomUUID(), Collections.nCopies(count, -1), 0)));
-        problems.addAll(check.findProblems(log, new LogDescription(existing.clusterId(), described), absentPartitionCounts.keySet()));
+        problems.addAll(check.findProblems(
+                log, new LogDescription(existing.clusterId(), described), absentPartitionCounts.keySet()));
     }
 
     /** Any broker validates the timeout before it finds that it does not coordinate the ID. The one that does stores an unused ID. */
@@ -152,7 +153,11 @@ public final class Preflight {
 
     /** The controller applies the cluster's limits and its creation policy. */
     private void checkCreation(NewTopic topic) {
-        absentPartitionCounts.put(topic.name(), topic.replicasAssignments() == null ? topic.numPartitions() : topic.replicasAssignments().size());
+        absentPartitionCounts.put(
+                topic.name(),
+                topic.replicasAssignments() == null
+                        ? topic.numPartitions()
+                        : topic.replicasAssignments().size());
         try {
             TopicCreation.validateCreation(loop, topic).join();
         } catch (CompletionException e) {

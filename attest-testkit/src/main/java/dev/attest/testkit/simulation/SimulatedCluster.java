@@ -1,6 +1,5 @@
 package dev.attest.testkit.simulation;
 
-import java.util.function.Function;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -22,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;

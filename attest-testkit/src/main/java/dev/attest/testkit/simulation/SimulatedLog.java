@@ -136,9 +136,10 @@ public final class SimulatedLog implements Log {
                 new Route(Route.Kind.ADMIN, "topics"),
                 DELIVERY_TIMEOUT_MS,
                 () -> cluster.askStaleBroker(broker -> broker.describeTopics(List.of(topic)))
-                        .map(description -> description.topics().get(topic))
-                        .map(LogDescription.Topic::getPartitionCount)
-                        .orElseGet(() -> cluster.getPartitionCount(topic)) > partitionCount);
+                                .map(description -> description.topics().get(topic))
+                                .map(LogDescription.Topic::getPartitionCount)
+                                .orElseGet(() -> cluster.getPartitionCount(topic))
+                        > partitionCount);
     }
 
     private CompletableFuture<Long> enqueueAppend(TopicPartition partition, ProducerRecord<byte[], byte[]> record) {
@@ -264,12 +265,15 @@ public final class SimulatedLog implements Log {
 
     @Override
     public CompletableFuture<Long> getReportedStableOffset(TopicPartition partition) {
-        return askDeposedLeader(partition, StaleBroker.Leader::stableOffset).orElseGet(() -> getStableOffset(partition));
+        return askDeposedLeader(partition, StaleBroker.Leader::stableOffset)
+                .orElseGet(() -> getStableOffset(partition));
     }
 
-    private <T> Optional<CompletableFuture<T>> askDeposedLeader(TopicPartition partition, Function<StaleBroker.Leader, T> lookup) {
+    private <T> Optional<CompletableFuture<T>> askDeposedLeader(
+            TopicPartition partition, Function<StaleBroker.Leader, T> lookup) {
         return cluster.askStaleBroker(broker -> broker.findLeader(partition))
-                .map(leader -> connection.call(new Route(Route.Kind.ADMIN, partition), DELIVERY_TIMEOUT_MS, () -> lookup.apply(leader)));
+                .map(leader -> connection.call(
+                        new Route(Route.Kind.ADMIN, partition), DELIVERY_TIMEOUT_MS, () -> lookup.apply(leader)));
     }
 
     @Override
@@ -305,7 +309,10 @@ public final class SimulatedLog implements Log {
     @Override
     public CompletableFuture<LogDescription> describeTopics(List<String> topics) {
         return connection.call(
-                new Route(Route.Kind.ADMIN, "topics"), DELIVERY_TIMEOUT_MS, () -> cluster.askStaleBroker(broker -> broker.describeTopics(topics)).orElseGet(() -> cluster.describeTopics(topics)));
+                new Route(Route.Kind.ADMIN, "topics"),
+                DELIVERY_TIMEOUT_MS,
+                () -> cluster.askStaleBroker(broker -> broker.describeTopics(topics))
+                        .orElseGet(() -> cluster.describeTopics(topics)));
     }
 
     @Override

@@ -234,7 +234,12 @@ final class SimulatedReader implements LogReader {
             if (deposed != null) {
                 nextPollMs = cluster.getScheduler().getMonotonicMs() + LONG_POLL_MS;
                 connection.scheduleInClient(LONG_POLL_MS, this::startFetch);
-                return new Fetched(null, List.of(), leader, deposed.stableOffset(), deposed.offsets().end());
+                return new Fetched(
+                        null,
+                        List.of(),
+                        leader,
+                        deposed.stableOffset(),
+                        deposed.offsets().end());
             }
             leader.validatePosition(position);
             int entryLimit = 1 + (int) cluster.getScheduler().drawLogUniform(MAX_BATCH_ENTRIES);

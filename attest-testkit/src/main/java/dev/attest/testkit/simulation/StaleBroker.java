@@ -35,7 +35,10 @@ public final class StaleBroker {
      * @param probability the share of the requests about these, and for metadata, that reach this broker
      */
     public StaleBroker(
-            SimulatedCluster cluster, Predicate<TopicPartition> isLeader, boolean coordinatesGroup, double probability) {
+            SimulatedCluster cluster,
+            Predicate<TopicPartition> isLeader,
+            boolean coordinatesGroup,
+            double probability) {
         scheduler = cluster.getScheduler();
         this.probability = probability;
         description = cluster.describeTopics(List.copyOf(cluster.listTopics()));
