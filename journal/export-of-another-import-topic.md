@@ -8,4 +8,5 @@
 
 **Test.** `RestoreSimulationTest.importsAreUnknownOnceTheExportedApplicationHasAnotherImportTopic`.
 
-**Open.** An export of 0.4.0 has no ID. Taking its imports for unknown would make every such restore need an acceptance, which operators would learn to give unread.
+**An export of 0.4.0** has no ID. Taking its imports for unknown would make every such restore need an acceptance, which operators would learn to give unread.
+But an export is not older than its stream time, and the control topic shows when the import topic was first pinned. If that is later, the imports count as unknown. An export from a backfill, or from before a repin whose earlier identity record is compacted, then needs an acceptance without a loss. Tests: `importsAreUnknownAlthoughTheBackupLacksTheImportTopicId` and `backupWithoutTheImportTopicIdIsExactIfThatTopicIsOlder`.

@@ -58,7 +58,7 @@ public record ImportLedger(
     }
 
     /** Returns the latest time of the {@linkplain ImportBatch#addDeferredId deferred IDs}, or 0. */
-    long getDeferredTimeMs() {
+    public long getDeferredTimeMs() {
         return Long.parseLong(properties.getOrDefault(DEFERRED_TIME_PROPERTY, "0"));
     }
 

@@ -174,15 +174,7 @@ public final class ApplicationTasks implements AutoCloseable {
                         task, importTopic.name(), TopicView.toUuid(importTopic.id()), position));
             }
         }
-        TopicPartition control = Topics.createInternal(applicationId).getControl();
-        ControlWriter writer = new ControlWriter(getLog(), control);
-        BlockingScheduling scheduling = cluster.getScheduling();
-        List<Request<Long>> appends = confirmed.stream()
-                .map(record -> new Request<>("append to " + control, scheduling, () -> writer.append(record)))
-                .toList();
-        scheduling.waitUntil(
-                "an append to " + control,
-                () -> appends.stream().filter(Request::poll).count() == appends.size());
+        appendToControl(confirmed);
         // An owner that has followed an earlier loss has not read those records.
         List<InputProgress> laterCommits = readLastProgress();
         for (ControlRecord.ConfirmedPosition record : confirmed) {
@@ -193,6 +185,18 @@ public final class ApplicationTasks implements AutoCloseable {
                         + ". Run 'attest recover', and then this command again");
             }
         }
+    }
+
+    void appendToControl(List<? extends ControlRecord> records) {
+        TopicPartition control = Topics.createInternal(applicationId).getControl();
+        ControlWriter writer = new ControlWriter(getLog(), control);
+        BlockingScheduling scheduling = cluster.getScheduling();
+        List<Request<Long>> appends = records.stream()
+                .map(record -> new Request<>("append to " + control, scheduling, () -> writer.append(record)))
+                .toList();
+        scheduling.waitUntil(
+                "an append to " + control,
+                () -> appends.stream().filter(Request::poll).count() == appends.size());
     }
 
     /** Returns each task's current ledger. */

@@ -132,6 +132,11 @@ public final class Cutover {
         // They could commit payments and import rows until the fence.
         Predecessors predecessors = observePredecessors();
         review.checkRisk(Risk.MISSING_IMPORTS, () -> predecessors.describeMissingImports(replay.getStartOffsets()));
+        if (restore.hasBackup()) {
+            new StartCheck(request, replay, restore, replay.readPhases())
+                    .checkErasures()
+                    .run();
+        }
         TakeoverPlanner.Takeover takeover = new ResultCheck(replay, restore, predecessors)
                 .planTakeover(pendingPartitions, oldSystem == null ? null : groupOffsets);
         long[] offsets = input.fillOffsets(takeover.resultOffsets(), groupOffsets);

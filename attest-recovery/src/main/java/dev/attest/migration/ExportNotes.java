@@ -10,25 +10,24 @@ import java.util.stream.Stream;
  * @param acceptsUnusualJson false if the task is {@linkplain dev.attest.payments.InputFormats#isStrict strict}
  * @param importTopicId the ID of the topic of {@link TaskContent#importOffset}, or empty if it is unknown
  * @param retiredInput the encoded {@link RetiredInput} of task 0, or empty
- * @param lacksMarker whether the export has seen that no transaction marker is at the row's {@link SnapshotPosition#nextOffset}
+ * @param erasureCount the number of tombstones in the task's state, or -1 if it is unknown
  */
-record ExportNotes(boolean acceptsUnusualJson, String importTopicId, String retiredInput, boolean lacksMarker) {
-    static final ExportNotes NONE = new ExportNotes(false, "", "", false);
-    static final List<String> COLUMNS = List.of("unusual_json", "import_topic_id", "retired_input", "lacks_marker");
+record ExportNotes(boolean acceptsUnusualJson, String importTopicId, String retiredInput, int erasureCount) {
+    static final ExportNotes NONE = new ExportNotes(false, "", "", -1);
+    static final List<String> COLUMNS = List.of("unusual_json", "import_topic_id", "retired_input", "erasure_count");
 
     static ExportNotes fromRow(NamedCsvRecord row) {
         List<String> values =
                 COLUMNS.stream().map(name -> row.findField(name).orElse("")).toList();
         return new ExportNotes(
-                Boolean.parseBoolean(values.get(0)), values.get(1), values.get(2), Boolean.parseBoolean(values.get(3)));
+                Boolean.parseBoolean(values.get(0)),
+                values.get(1),
+                values.get(2),
+                values.get(3).matches("\\d{1,9}") ? Integer.parseInt(values.get(3)) : -1);
     }
 
     Stream<String> streamValues() {
         return Stream.of(
-                Boolean.toString(acceptsUnusualJson), importTopicId, retiredInput, Boolean.toString(lacksMarker));
-    }
-
-    ExportNotes withLacksMarker(boolean value) {
-        return new ExportNotes(acceptsUnusualJson, importTopicId, retiredInput, value);
+                Boolean.toString(acceptsUnusualJson), importTopicId, retiredInput, Integer.toString(erasureCount));
     }
 }

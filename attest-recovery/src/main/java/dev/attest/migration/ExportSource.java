@@ -8,7 +8,6 @@ import dev.attest.execution.PartialErasures;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.TaskOrigin;
 import dev.attest.log.InputNames;
-import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.payments.ImportLedger;
 import dev.attest.payments.InputFormats;
@@ -84,7 +83,7 @@ final class ExportSource {
         return metadata.describeOutput();
     }
 
-    ExportNotes createNotes(InputProgress progress, ImportLedger ledger) {
+    ExportNotes createNotes(InputProgress progress, ImportLedger ledger, int erasureCount) {
         UUID importTopicId = progress.topicIds().getOrDefault(importTopic, pinnedIds.get(importTopic));
         return new ExportNotes(
                 !InputFormats.isStrict(TaskOrigin.predatesLevel5(progress), ledger),
@@ -93,7 +92,7 @@ final class ExportSource {
                         .map(retired -> retired.withReportedOffsets(ImportHistory.readHistory(cluster, applicationId))
                                 .encodeText())
                         .orElse(""),
-                /* lacksMarker= */ false);
+                erasureCount);
     }
 
     long getImportOffset(InputProgress progress) {
@@ -177,23 +176,9 @@ final class ExportSource {
                     .orElse(InputFingerprint.UNKNOWN);
             TaskContent own = contentByFingerprint.apply(fingerprint);
             TaskContent content = rows.isEmpty() ? own : own.forAddedPartition(fingerprint);
-            boolean lacksMarker = view.filter(topic -> lacksMarker(topic, source.partition(), position.offset()))
-                    .isPresent();
             rows.add(new SnapshotPosition(
-                    source.partition(),
-                    Math.max(0, position.offset()),
-                    progress.streamTimeMs(),
-                    topicId,
-                    content.withNotes(content.notes().withLacksMarker(lacksMarker))));
+                    source.partition(), Math.max(0, position.offset()), progress.streamTimeMs(), topicId, content));
         }
         return rows;
-    }
-
-    /** A task reads a transaction's records only after its marker, so a marker that is written later follows another record. */
-    private static boolean lacksMarker(TopicView topic, int partition, long offset) {
-        OffsetRange stable = topic.fetchRange(partition);
-        return offset >= stable.start()
-                && (offset == stable.end()
-                        || (offset < stable.end() && topic.hasRecord(partition, offset, offset + 1)));
     }
 }

@@ -91,7 +91,7 @@ final class ExportedInput {
         if (restore.findApplicationId().isPresent() && findExistingApplication().isEmpty() && oldInput.isPresent()) {
             review.addLoss(
                     Risk.MISSING_IMPORTS,
-                    "The imports of the exported application are not all known: its topics were deleted or recreated. Repeat its imports since the backup, if any");
+                    "The imports of the exported application are not all known: its topics were deleted or recreated. Repeat its imports since the backup, if any, and its erasures");
         }
         if (isCopy || isDeclaredCopy) {
             checkCopy(request, replay);
@@ -134,11 +134,7 @@ final class ExportedInput {
                     .filter(partition -> logEnds[partition] > nextOffsets[partition])
                     .flatMap(partition -> {
                         OffsetRange stable = topic.fetchRange(partition);
-                        long offset = stable.start() == nextOffsets[partition] + 1
-                                        && mayBeMarker(topic.getPartition(partition), nextOffsets[partition])
-                                ? stable.start()
-                                : nextOffsets[partition];
-                        return RetiredInput.describeRecords(topic, partition, offset, stable)
+                        return RetiredInput.describeRecords(topic, partition, nextOffsets[partition], stable)
                                 .or(() -> stable.end() < logEnds[partition]
                                         ? Optional.of("an open transaction")
                                         : Optional.empty())
@@ -149,24 +145,6 @@ final class ExportedInput {
                     })
                     .reduce((first, second) -> first + ". " + second);
         });
-    }
-
-    /** A task need not pass the marker after its last payment. A deleted record was none if it has changed the task's state. */
-    private boolean mayBeMarker(TopicPartition source, long offset) {
-        return offset > 0
-                && sourceTasks.stream().noneMatch(task -> task.partition() == source.partition() && task.lacksMarker())
-                && listPossibleSources().stream().noneMatch(id -> {
-                    List<InputProgress> commits = applications.getProgress(id);
-                    if (commits.isEmpty()) {
-                        return false;
-                    }
-                    int task = source.partition() % commits.size();
-                    try (ChangelogSource changelog = input.cluster().openChangelog(id)) {
-                        return describeLaterCommit(
-                                        id, changelog, task, InputNames.formatName(source, task), commits.get(task))
-                                .isPresent();
-                    }
-                });
     }
 
     /** Without the exported input, only a changelog shows processed payments after the backup, and nothing shows unread ones. */
@@ -303,7 +281,7 @@ final class ExportedInput {
         if (findExistingApplication().isEmpty()) {
             review.addLoss(
                     Risk.MISSING_IMPORTS,
-                    "This cluster lacks the topics of the exported application, so its later imports and its window are unknown. Apply them after the cut-over");
+                    "This cluster lacks the topics of the exported application, so its later imports and its window are unknown, as are its erasures. Apply them after the cut-over");
         }
     }
 

@@ -2,6 +2,7 @@ package dev.attest.migration;
 
 import dev.attest.api.CommittedState;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.execution.ErasureTombstones;
 import dev.attest.payments.MerchantTotal;
 import dev.attest.payments.Payments;
 import dev.attest.payments.RestoredTotal;
@@ -159,7 +160,10 @@ public final class Exporter {
                 ids.writeIdRow(merchant, paymentId, 1000 * timestampSeconds);
             });
             CommittedState state = program.openCommittedState(snapshot.getReader(), commit);
-            notes = evidence.createNotes(progress, Payments.readImportLedger(state));
+            notes = evidence.createNotes(
+                    progress,
+                    Payments.readImportLedger(state),
+                    ErasureTombstones.listTombstones(snapshot.getReader()).size());
             MerchantTotal.scanTotals(state)
                     .forEach(row -> writeTotal(totals, row, RestoredTotal.fromState(state, partition, row)));
         }

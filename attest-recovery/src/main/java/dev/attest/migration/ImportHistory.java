@@ -1,5 +1,7 @@
 package dev.attest.migration;
 
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
 import dev.attest.control.WireReader;
 import dev.attest.control.WireWriter;
 import dev.attest.log.Log;
@@ -7,6 +9,7 @@ import dev.attest.log.Topics;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Request;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,7 @@ final class ImportHistory {
     private static final int FORMAT_VERSION = 2;
     private static final String KEY_PREFIX = "import/";
     private static final String SUCCESSOR_KEY = KEY_PREFIX + "successor";
+    private static final String IDENTITY_KEY_PREFIX = "identity/";
     private static final String PREDECESSORS_KEY = "predecessors";
     private static final String RETIRED_INPUT_KEY = "retired-input";
 
@@ -41,6 +45,8 @@ final class ImportHistory {
 
     /** By key, in the order of their last writes. */
     private final Map<String, byte[]> values = new LinkedHashMap<>();
+
+    private final Map<UUID, Long> pinTimesMs = new HashMap<>();
 
     private byte @Nullable [] predecessors;
     private byte @Nullable [] retiredInput;
@@ -63,9 +69,22 @@ final class ImportHistory {
                         history.predecessors = record.value();
                     } else if (key.equals(RETIRED_INPUT_KEY)) {
                         history.retiredInput = record.value();
+                    } else if (record.value() != null && key.startsWith(IDENTITY_KEY_PREFIX)) {
+                        history.addIdentity(record.value(), record.timestamp());
                     }
                 }));
         return history;
+    }
+
+    private void addIdentity(byte[] value, long timestampMs) {
+        if (ControlCodec.decodeValue(value) instanceof ControlRecord.Identity identity) {
+            identity.topics().values().forEach(topic -> pinTimesMs.merge(topic.id(), timestampMs, Math::min));
+        }
+    }
+
+    /** Returns the time of the first retained identity record that has {@code topic}. */
+    Optional<Long> findPinTimeMs(TopicView topic) {
+        return Optional.ofNullable(pinTimesMs.get(TopicView.toUuid(topic.id())));
     }
 
     /** Returns the runs in the order of their ends. */

@@ -2,6 +2,7 @@ package dev.attest.migration;
 
 import dev.attest.payments.ImportContent;
 import dev.attest.payments.Payments;
+import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,7 +31,7 @@ record RepeatedImportCheck(
         for (ImportLineage.Importer importer : importers) {
             String id = importer.id();
             boolean isExported = isExportedId.test(id);
-            ImportAudit audit = id.equals(tasks.getApplicationId())
+            ImportAudit audit = id.equals(tasks.getApplicationId()) || (isExported && mayPrecedeImportTopic(id))
                     ? null
                     : auditApplication(
                             tasks.getCluster(),
@@ -39,7 +40,9 @@ record RepeatedImportCheck(
                             isExported ? backupOffsets : Collections.nCopies(backupOffsets.size(), 0L),
                             isExported ? backupTopicIds : List.of(),
                             !isExported);
-            String unknownRows = audit == null ? "its topics were deleted or recreated" : audit.describeUnknownRows();
+            String unknownRows = audit == null
+                    ? "its topics were deleted or recreated, or can have been since the backup. The same holds for its erasures"
+                    : audit.describeUnknownRows();
             if (audit != null && importer.isOrderKnown()) {
                 orderedIds.add(id);
                 if (isExported) {
@@ -67,6 +70,22 @@ record RepeatedImportCheck(
                         causes.stream(),
                         "Repeat its imports since the backup; once the replay has begun, that needs a new application")
                 .map(description -> "The old application can have rows that this one lacks. " + description);
+    }
+
+    /** A backup of release 0.4.0 does not name its import topic. It is not older than its stream time, which the tasks have now. */
+    private boolean mayPrecedeImportTopic(String id) {
+        if (!backupTopicIds.isEmpty()) {
+            return false;
+        }
+        long streamTimeMs = tasks.readLastProgress().stream()
+                .mapToLong(InputProgress::streamTimeMs)
+                .max()
+                .orElse(0);
+        return tasks.getCluster()
+                .findTopic(Payments.IMPORTS.resolveName(id))
+                .flatMap(applications.getHistory(id)::findPinTimeMs)
+                .filter(timeMs -> timeMs > streamTimeMs)
+                .isPresent();
     }
 
     /** Returns null if nothing shows how far the import topic of {@code id} was written. */

@@ -52,7 +52,7 @@ record ResetNotes(Cluster cluster, Applications applications, String application
         var revertedFiles = ImportAudit.listMissingFiles(ImportAudit.listRevertedFiles(otherFiles, ownFiles), ownFiles);
         if (!ImportAudit.listMissingFiles(ownFiles, otherFiles).isEmpty()
                 || !revertedFiles.isEmpty()
-                || hasErasure(own)
+                || hasErasure(own, id)
                 || mayHaveUnrecordedImports(own)) {
             notes.add(HaltNote.IMPORTS_RESET);
         }
@@ -71,11 +71,12 @@ record ResetNotes(Cluster cluster, Applications applications, String application
         return true;
     }
 
-    /** A tombstone has a hash that depends on the application ID, so no other application can repeat it. */
-    private boolean hasErasure(ApplicationMetadata own) {
+    /** A resume repeats no erasure of another application. */
+    private boolean hasErasure(ApplicationMetadata own, String predecessorId) {
         return IntStream.range(0, own.getTaskCount(applicationId))
-                .anyMatch(
-                        task -> !own.control().getErasures().getTombstones(task).isEmpty());
+                .boxed()
+                .flatMap(task -> own.control().getErasures().getTombstones(task).values().stream())
+                .anyMatch(tombstone -> !tombstone.applicationId().equals(Optional.of(predecessorId)));
     }
 
     /** The record of the predecessors and those of the imports end together, with the control topic. */

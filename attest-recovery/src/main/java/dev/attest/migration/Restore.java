@@ -91,6 +91,13 @@ final class Restore {
             throw new ConfigurationException("The files lack " + missing
                     + ". Only an application that waits with --await-cutover can import a backup in parts");
         }
+        if (!isHeld && !openingProperties.isEmpty()) {
+            new LaterErasures(tasks, state, new TaskPhases(input, commits), /* startsNewInput= */ false)
+                    .describeUnrepeated()
+                    .ifPresent(cause -> {
+                        throw new ConfigurationException(cause);
+                    });
+        }
         if (!isHeld && !openingProperties.isEmpty() && state.isOtherTopic(input)) {
             checkExportedInput(tasks, input);
         }

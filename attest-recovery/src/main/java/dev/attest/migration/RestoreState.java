@@ -51,7 +51,7 @@ final class RestoreState {
      *
      * @param windowSeconds 0 if the backup does not state it
      * @param origin its {@linkplain #hashOrigin hash} is equal for all tasks of one application. Empty if it is unknown
-     * @param lacksMarker see {@link ExportNotes#lacksMarker}
+     * @param erasureCount see {@link ExportNotes#erasureCount}
      */
     record SourceTask(
             int partition,
@@ -64,7 +64,7 @@ final class RestoreState {
             String inputFingerprint,
             long windowSeconds,
             String origin,
-            boolean lacksMarker) {
+            int erasureCount) {
         static SourceTask parseValue(String value) {
             String[] parts = value.split(",", -1);
             return new SourceTask(
@@ -78,7 +78,7 @@ final class RestoreState {
                     parts.length > 7 ? parts[7] : InputFingerprint.UNKNOWN,
                     parts.length > 8 ? Long.parseLong(parts[8]) : 0,
                     parts.length > 9 ? parts[9] : "",
-                    parts.length > 10 && Boolean.parseBoolean(parts[10]));
+                    parts.length > 10 ? Integer.parseInt(parts[10]) : -1);
         }
     }
 
@@ -98,7 +98,8 @@ final class RestoreState {
         String prefix = position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","
                 + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum() + ","
                 + content.importOffset() + "," + content.inputFingerprint() + "," + content.windowSeconds() + ",";
-        String suffix = content.notes().lacksMarker() ? ",true" : "";
+        String suffix =
+                content.notes().erasureCount() < 0 ? "" : "," + content.notes().erasureCount();
         boolean fitsProperty = (prefix + origin + suffix).getBytes(UTF_8).length <= Payments.MAX_ID_BYTES;
         addProperty(
                 TASK_PREFIX + position.computeChecksum(),

@@ -11,6 +11,8 @@ public enum Risk {
     DIFFERENT_RESULTS("--accept-different-results", Loss.Kind.INCOMPLETE_STATE),
     MISSING_IMPORTS("--accept-missing-imports", Loss.Kind.MISSING_IMPORTS),
     PROVISIONAL_RESULTS("--accept-provisional-results", Loss.Kind.UNVERIFIED_RESULTS),
+    MISSING_ERASURES("--accept-missing-erasures", Loss.Kind.INCOMPLETE_STATE),
+    LATE_EXPIRY("--late-expiry", Loss.Kind.LATE_EXPIRY),
     SHORTER_WINDOW("--accept-shorter-window", Loss.Kind.INCOMPLETE_STATE);
 
     private final String option;

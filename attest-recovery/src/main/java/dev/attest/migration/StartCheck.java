@@ -5,6 +5,7 @@ import dev.attest.execution.HandoverState;
 import dev.attest.execution.InputPhase;
 import dev.attest.log.OffsetRange;
 import dev.attest.payments.ImportBatch;
+import dev.attest.payments.ImportLedger;
 import dev.attest.plan.Loss;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -69,11 +70,51 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
                 review.checkRisk(Risk.DIFFERENT_RESULTS, () -> describeLostTotals(predecessors.getOwnOutput()));
             }
         }
+        if (phases.areAllHeld() && restore.hasBackup()) {
+            review.checkRisk(Risk.LATE_EXPIRY, this::describeLateExpiry);
+        }
+        Runnable erasures = checkErasures();
         review.requireAcceptance();
+        erasures.run();
         if (review.isWaived(Risk.SKIPPED_RESULTS)) {
             commitRequest(RetiredInput.createRemoval());
         }
         retired.map(RetiredInput::createRequest).ifPresent(this::commitRequest);
+    }
+
+    /** Adds the loss of the erasures since the backup that the tasks cannot repeat. Returns the step that gives them the others. */
+    Runnable checkErasures() {
+        if (!restore.hasBackup() || phases.hasAnyTakenOver()) {
+            return () -> {};
+        }
+        InputCopy copy = new InputCopy(replay.input(), restore);
+        boolean startsNewInput = restore.isOtherInput()
+                && !copy.isCopy(replay.getStartOffsets())
+                && !copy.isDeclaredCopy(replay.getStartOffsets());
+        LaterErasures erasures = new LaterErasures(replay.tasks(), restore, phases, startsNewInput);
+        replay.review().checkRisk(Risk.MISSING_ERASURES, erasures::describeUnrepeated);
+        return erasures::copyTombstones;
+    }
+
+    /** Nothing shows which payments have preceded a repeated import, so the IDs of all get at least its time. */
+    private Optional<String> describeLateExpiry() {
+        TopicView input = replay.input();
+        List<ImportLedger> ledgers = replay.tasks().readLedgers();
+        boolean isLate = phases.streamPartitions().anyMatch(partition -> {
+            long deferredSeconds = ledgers.get(partition % ledgers.size()).getDeferredTimeMs() / 1000;
+            return deferredSeconds > phases.getCommit(partition).streamTimeMs() / 1000
+                    && input.hasRecord(
+                            partition,
+                            replay.getStartOffsets()[partition],
+                            input.fetchRange(partition).end(),
+                            record -> record.timestamp() / 1000 < deferredSeconds);
+        });
+        return isLate
+                ? Optional.of(
+                        "A repeated import has IDs with later timestamps than some payments since the backup. The IDs of"
+                                + " those payments expire with the import's last one, so a valid reuse before that is a duplicate. Only a"
+                                + " backup from after the import is exact")
+                : Optional.empty();
     }
 
     /** The workers' check of a first start leaves the output to the cut-over. Without imports, only the replay gives totals. */

@@ -91,22 +91,7 @@ record TaskContent(
                 "",
                 importOffset,
                 fingerprint,
-                new ExportNotes(notes.acceptsUnusualJson(), notes.importTopicId(), "", false));
-    }
-
-    TaskContent withNotes(ExportNotes value) {
-        return new TaskContent(
-                applicationId,
-                partitionCount,
-                windowSeconds,
-                output,
-                idCount,
-                idsChecksum,
-                totalCount,
-                totalsChecksum,
-                importOffset,
-                inputFingerprint,
-                value);
+                new ExportNotes(notes.acceptsUnusualJson(), notes.importTopicId(), "", -1));
     }
 
     Stream<Object> streamValues() {

@@ -27,7 +27,7 @@ class RestoreStateTest {
                 "b".repeat(64),
                 offset / 1_000,
                 (offset - 1) + ":b966836840f66e31",
-                ExportNotes.NONE.withLacksMarker(true));
+                new ExportNotes(false, "", "", 1_000));
         return new SnapshotPosition(partition, offset, 0, "Eh9XXlUDSyS715qO60df6w", content);
     }
 
@@ -38,7 +38,7 @@ class RestoreStateTest {
 
         assertThatCode(() -> state.takeAdditions().forEach(new ImportBatch()::addProperty))
                 .doesNotThrowAnyException();
-        assertThat(state.listTasks()).singleElement().matches(RestoreState.SourceTask::lacksMarker);
+        assertThat(state.listTasks()).singleElement().matches(task -> task.erasureCount() == 1_000);
     }
 
     @Test

@@ -102,7 +102,8 @@ final class ErasurePosition {
             // An input that has lost its tail ends below its offset.
             return offsets.entrySet().stream().allMatch(entry -> {
                 InputQueue queue = entry.getKey().getQueue();
-                return queue.hasReached(queue.isCaughtUp() ? 0 : entry.getValue());
+                return queue.hasReplayed(entry.getValue())
+                        || queue.hasReached(queue.isCaughtUp() ? 0 : entry.getValue());
             });
         }
         return !hasUnreadPartition

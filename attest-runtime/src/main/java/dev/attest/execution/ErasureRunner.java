@@ -34,6 +34,9 @@ final class ErasureRunner implements ErasureQueue {
     /** Limits an erasure at feature level 4, whose commits cannot have {@link PartialErasures}. */
     private static final long MAX_SINGLE_COMMIT_BYTES = 64 << 20;
 
+    /** A longer scan adds the store of the tombstones before it has a match, because the new execution repeats it. */
+    private static final long MAX_REPEATED_ENTRY_COUNT = 250_000;
+
     /** The erasures of one position. */
     private record Group(ErasurePosition position, List<Erasure> erasures) {}
 
@@ -184,7 +187,11 @@ final class ErasureRunner implements ErasureQueue {
                     scope,
                     applicationId,
                     stores,
-                    due.stream().map(entry -> entry.tombstone().subjectHash()).collect(Collectors.toSet()));
+                    due.stream().map(PartialErasures.Entry::tombstone).toList());
+        }
+        if (scan.getEntryCount() > MAX_REPEATED_ENTRY_COUNT && scope.findTombstones() == null) {
+            needsTombstoneStore = true;
+            return 1;
         }
         if (!scan.isComplete() && scan.getMatchBytes() < (canCommitPages() ? PAGE_BYTES : MAX_SINGLE_COMMIT_BYTES)) {
             return scan.scanPage();
@@ -225,9 +232,10 @@ final class ErasureRunner implements ErasureQueue {
             // Only a failover gives a priority input a position. The store still has the other cluster's offsets.
             return new PartialErasures.Entry(
                     erasure,
-                    inputs.stream()
-                            .anyMatch(input -> input.getMode() == InputMode.PRIORITY
-                                    && erasure.positions().containsKey(input.getName())));
+                    erasure.applicationId().isPresent()
+                            || inputs.stream()
+                                    .anyMatch(input -> input.getMode() == InputMode.PRIORITY
+                                            && erasure.positions().containsKey(input.getName())));
         }
         return new PartialErasures.Entry(
                 new Erasure(

@@ -7,12 +7,15 @@ import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds and deletes the entries of some subjects in the erasable stores of one task, a page at a time. Nothing else may write meanwhile. */
 final class ErasureScan {
@@ -26,20 +29,28 @@ final class ErasureScan {
     private record Match(KeyValueBuffer store, byte[] key) {}
 
     private final TaskScope scope;
-    private final String applicationId;
+    private final Set<String> applicationIds;
     private final Deque<StateLifecycle.Erasure<?>> unscannedStores;
     private final Set<String> subjectHashes;
     private final Set<String> matchedHashes = new HashSet<>();
     private final List<Match> matches = new ArrayList<>();
     private long matchBytes;
+    private long entryCount;
+
+    /** Adjacent keys often have one subject. */
+    private byte @Nullable [] lastSubject;
+
+    private boolean isLastSubjectErased;
+
     private byte[] nextKey = Scans.FIRST_KEY;
 
-    ErasureScan(
-            TaskScope scope, String applicationId, List<StateLifecycle.Erasure<?>> stores, Set<String> subjectHashes) {
+    ErasureScan(TaskScope scope, String applicationId, List<StateLifecycle.Erasure<?>> stores, List<Erasure> erasures) {
         this.scope = scope;
-        this.applicationId = applicationId;
+        applicationIds = erasures.stream()
+                .map(erasure -> erasure.applicationId().orElse(applicationId))
+                .collect(Collectors.toSet());
         unscannedStores = new ArrayDeque<>(stores);
-        this.subjectHashes = subjectHashes;
+        subjectHashes = erasures.stream().map(Erasure::subjectHash).collect(Collectors.toSet());
     }
 
     boolean isComplete() {
@@ -56,6 +67,7 @@ final class ErasureScan {
         if (page.nextKey() == null) {
             unscannedStores.remove();
         }
+        entryCount += page.entries().size();
         return 1L + page.entries().size();
     }
 
@@ -68,14 +80,32 @@ final class ErasureScan {
             byte[] subject = erasable.toSubject()
                     .apply(keys.decode(
                             erasable.store() instanceof KeyValueSpec ? key.clone() : TimePrefix.getPayload(key)));
-            String hash = subject == null ? "" : Erasure.hashSubject(applicationId, subject);
-            if (subjectHashes.contains(hash)) {
-                matchedHashes.add(hash);
+            if (subject != null && isErased(subject)) {
                 matches.add(new Match(store, key));
                 matchBytes += key.length + MATCH_OVERHEAD_BYTES;
             }
         }
         return page;
+    }
+
+    private boolean isErased(byte[] subject) {
+        if (!Arrays.equals(subject, lastSubject)) {
+            lastSubject = subject.clone();
+            isLastSubjectErased = false;
+            for (String applicationId : applicationIds) {
+                String hash = Erasure.hashSubject(applicationId, subject);
+                if (subjectHashes.contains(hash)) {
+                    matchedHashes.add(hash);
+                    isLastSubjectErased = true;
+                }
+            }
+        }
+        return isLastSubjectErased;
+    }
+
+    /** Returns the number of entries that it has read. */
+    long getEntryCount() {
+        return entryCount;
     }
 
     /** Returns whether the scan has found an entry of the subject so far. */

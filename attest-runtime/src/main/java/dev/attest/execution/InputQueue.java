@@ -431,6 +431,11 @@ final class InputQueue implements Handover, AutoCloseable {
         return handover.isFinal() && Math.max(0, getNextOffset()) >= offset;
     }
 
+    /** Returns whether a cut-over's replay has begun, and has processed all records below {@code offset}. */
+    boolean hasReplayed(long offset) {
+        return handover.startOffset() >= 0 && getNextOffset() >= offset;
+    }
+
     boolean hasFailingFetch() {
         return Cursor.Stall.mayBeLocal(cursor.getStall());
     }

@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
 
@@ -15,8 +16,18 @@ import java.util.UUID;
  * @param subjectHash a result of {@link #hashSubject}
  * @param positions by the {@linkplain dev.attest.log.InputNames name} of each input partition that is not a priority input's
  * @param streamTimeMs the task's at those positions, for a replay whose offsets differ. A request has {@link Long#MAX_VALUE}
+ * @param applicationId that of {@code subjectHash}, if a cut-over has copied this from another application. It needs feature level 5
  */
-public record Erasure(UUID id, String subjectHash, SortedMap<String, Position> positions, long streamTimeMs) {
+public record Erasure(
+        UUID id,
+        String subjectHash,
+        SortedMap<String, Position> positions,
+        long streamTimeMs,
+        Optional<String> applicationId) {
+    public Erasure(UUID id, String subjectHash, SortedMap<String, Position> positions, long streamTimeMs) {
+        this(id, subjectHash, positions, streamTimeMs, Optional.empty());
+    }
+
     /** The offset of the first record that follows an erasure. */
     public record Position(UUID topicId, long offset) {}
 
@@ -25,7 +36,7 @@ public record Erasure(UUID id, String subjectHash, SortedMap<String, Position> p
     }
 
     public Erasure withPositions(SortedMap<String, Position> replacement) {
-        return new Erasure(id, subjectHash, replacement, streamTimeMs);
+        return new Erasure(id, subjectHash, replacement, streamTimeMs, applicationId);
     }
 
     /** Returns the SHA-256 of the application ID, a zero byte and {@code subject}, in hexadecimal. */

@@ -73,6 +73,8 @@ final class TaskErasures {
     /** The {@link Erasures#getVersion} for which nothing remains to be done. */
     private long handledVersion;
 
+    private int inheritedCount;
+
     TaskErasures(
             int partition,
             InputProgress progress,
@@ -135,6 +137,7 @@ final class TaskErasures {
         for (Erasure tombstone : erasures.getTombstones(partition).values()) {
             if (knownTombstones.add(tombstone.id())) {
                 queue.addTombstone(tombstone);
+                inheritedCount += tombstone.applicationId().isPresent() ? 1 : 0;
             }
         }
         for (ControlRecord.ErasureRequest request : erasures.listRequestRecords()) {
@@ -232,7 +235,7 @@ final class TaskErasures {
     InputProgress saveField(InputProgress drained) {
         List<ErasureQueue.Outcome> staged = queue.drainOutcomes();
         InputProgress progress = ErasureRewrite.saveAttribute(
-                queue.saveField(drained),
+                InheritedErasureCount.saveAttribute(queue.saveField(drained), inheritedCount),
                 store.getLastCommit(),
                 !staged.isEmpty()
                         && staged.stream()

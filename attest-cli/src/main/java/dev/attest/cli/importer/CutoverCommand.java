@@ -102,6 +102,16 @@ public final class CutoverCommand implements Callable<Integer> {
     boolean acceptsShorterWindow;
 
     @Option(
+            names = "--accept-missing-erasures",
+            description = "Takes over although an erasure since the backup is not repeated.")
+    boolean acceptsMissingErasures;
+
+    @Option(
+            names = "--late-expiry",
+            description = "Takes over although a repeated import lets replayed IDs expire late.")
+    boolean acceptsLateExpiry;
+
+    @Option(
             names = "--skip-results",
             description = "Takes over although payments before the takeover can be left without a result.")
     boolean maySkipResults;
@@ -164,6 +174,10 @@ public final class CutoverCommand implements Callable<Integer> {
                 acceptsProvisionalResults,
                 Risk.REPEATED_RESULTS,
                 repeatsResults,
+                Risk.MISSING_ERASURES,
+                acceptsMissingErasures,
+                Risk.LATE_EXPIRY,
+                acceptsLateExpiry,
                 Risk.SHORTER_WINDOW,
                 acceptsShorterWindow);
         return new CutoverRequest(

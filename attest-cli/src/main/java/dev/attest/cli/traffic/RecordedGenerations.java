@@ -9,9 +9,11 @@ import dev.attest.log.OffsetRange;
 import dev.attest.program.Erasure;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordedGenerations implements TotalGenerations {
     private static final int LOOKBACK = -1;
 
-    private final String applicationId;
+    private final Set<String> applicationIds = new HashSet<>();
     private final String topic;
     private final int taskCount;
     private final ControlRecord.@Nullable InputStart start;
@@ -29,7 +31,7 @@ final class RecordedGenerations implements TotalGenerations {
     private final Map<Integer, Map<String, List<Erasure>>> tombstonesByTask = new HashMap<>();
 
     RecordedGenerations(ControlView control, String applicationId, String topic, int taskCount) {
-        this.applicationId = applicationId;
+
         this.topic = topic;
         this.taskCount = taskCount;
         start = control.getInputStarts().findAgreedStart(topic);
@@ -37,6 +39,8 @@ final class RecordedGenerations implements TotalGenerations {
         for (int task = 0; task < taskCount; task++) {
             Collection<Erasure> tombstones =
                     control.getErasures().getTombstones(task).values();
+            tombstones.forEach(
+                    tombstone -> applicationIds.add(tombstone.applicationId().orElse(applicationId)));
             if (!tombstones.isEmpty()) {
                 tombstonesByTask.put(task, tombstones.stream().collect(Collectors.groupingBy(Erasure::subjectHash)));
             }
@@ -77,7 +81,8 @@ final class RecordedGenerations implements TotalGenerations {
             return 0;
         }
         String name = InputNames.formatName(new TopicPartition(topic, partition), partition % taskCount);
-        return (int) tombstones.getOrDefault(Erasure.hashSubject(applicationId, merchant), List.of()).stream()
+        return (int) applicationIds.stream()
+                .flatMap(id -> tombstones.getOrDefault(Erasure.hashSubject(id, merchant), List.of()).stream())
                 .map(tombstone -> tombstone.positions().get(name))
                 .filter(position -> position == null || position.offset() <= offset)
                 .count();

@@ -58,6 +58,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -290,6 +291,7 @@ final class MigrationFixture {
         private final boolean awaitsCutover;
         private Supplier<CompletableFuture<ImportLedger>> ledgerReader;
         private Runnable killer = () -> {};
+        private Function<byte[], CompletableFuture<?>> eraser;
 
         Job(String id, String input, String output, int taskCount, boolean awaitsCutover) {
             this.id = id;
@@ -308,6 +310,12 @@ final class MigrationFixture {
             CompletableFuture<ImportLedger> ledger = ledgerReader.get();
             assertThat(scheduler.runUntil(ledger::isDone, TIMEOUT_MS)).isTrue();
             return ledger.join();
+        }
+
+        void eraseMerchant(String merchant) {
+            CompletableFuture<?> erasure = eraser.apply(merchant.getBytes(UTF_8));
+            assertThat(scheduler.runUntil(erasure::isDone, TIMEOUT_MS)).isTrue();
+            assertThat(erasure).isCompleted();
         }
 
         void killWorker() {
@@ -364,6 +372,7 @@ final class MigrationFixture {
             }
             ledgerReader = () -> worker.readCommitted(
                     0, (reader, commit) -> program.readCommittedState(reader, commit, Payments::readImportLedger));
+            eraser = worker::eraseSubject;
             killer = () -> {
                 log.getConnection().kill();
                 fileSystem.kill();

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore continues the history that its backup reflects, or is refused. Application "old" has accepted one payment of 100. */
@@ -189,8 +191,7 @@ class RestoreSimulationTest {
 
     /** The import has followed the payment, but a history in which it has preceded it has the same files and results. */
     @Test
-    @KnownBug("the reuse of an expired ID")
-    void repeatedImportProlongsNoWindow() {
+    void repeatedImportThatProlongsAWindowNeedsAnAcceptance() {
         exportFirstPayment();
         sendPayment("reused", 10, START_MS + PERIOD_MS);
         assertThat(fixture.readResults("output", 2)).hasSize(2);
@@ -199,12 +200,12 @@ class RestoreSimulationTest {
         old.killWorker();
         Job next = restoreBackup("new", "output");
         next.importFiles(ids);
-        cutOver(next, null);
+
+        assertRefusal(() -> cutOver(next, null), "late expiry", "--late-expiry");
+        cutOver(next, null, Risk.LATE_EXPIRY);
 
         sendPayment("reused", 10, START_MS + 9 * PERIOD_MS);
-        assertThat(fixture.readResults("output", 3).get(2))
-                .as("the reuse of an expired ID")
-                .contains("accepted");
+        assertThat(fixture.readResults("output", 3).get(2)).contains("duplicate");
     }
 
     @Test
@@ -344,11 +345,81 @@ class RestoreSimulationTest {
 
     /** An export of release 0.4.0 lacks that column. */
     @Test
-    @KnownBug("Expecting code to raise a throwable")
     void importsAreUnknownAlthoughTheBackupLacksTheImportTopicId() throws IOException {
         exportFirstPayment();
         Files.writeString(backup, Files.readString(backup).replace("import_topic_id", "ignored"));
         assertImportsAreUnknownAfterAReset();
+    }
+
+    @Test
+    void backupWithoutTheImportTopicIdIsExactIfThatTopicIsOlder() throws IOException {
+        old = fixture.new Job("old", "input", "output", 1, false);
+        fixture.scheduler.runFor(10_000);
+        sendPayment("first", 100, fixture.scheduler.getEpochMs());
+        assertThat(fixture.readResults("output", 1)).hasSize(1);
+        backup = old.exportState();
+        Files.writeString(backup, Files.readString(backup).replace("import_topic_id", "ignored"));
+
+        cutOver(restoreBackup("new", "output"), null);
+        sendPayment("next", 1, fixture.scheduler.getEpochMs());
+
+        assertThat(fixture.readResults("output", 2).get(1)).contains("\"total_minor\":101,");
+    }
+
+    /** The merchant pays {@code earlierCount} times between the export and its erasure, and {@code laterCount} times after that. */
+    @ParameterizedTest
+    @CsvSource({"0, 0,", "0, 2,", "2, 0,", "2, 2,", "2, 2, old"})
+    void cutoverRepeatsAnErasureThatHasFollowedTheBackup(int earlierCount, int laterCount, @Nullable String groupId) {
+        exportFirstPayment();
+        IntStream.range(0, earlierCount).forEach(index -> sendPayment("earlier-" + index, 10, START_MS));
+        old.eraseMerchant("m");
+        IntStream.range(0, laterCount).forEach(index -> sendPayment("later-" + index, 1, START_MS));
+        int count = 1 + earlierCount + laterCount;
+        assertThat(fixture.readResults("output", count)).hasSize(count);
+        fixture.scheduler.runFor(2_000);
+        old.killWorker();
+
+        cutOver(restoreBackup("new", "output"), groupId);
+        sendPayment("next", 1, START_MS);
+
+        assertThat(fixture.readResults("output", count + 1))
+                .hasSize(count + 1)
+                .last()
+                .asString()
+                .contains("\"total_minor\":" + (laterCount + 1) + ",");
+    }
+
+    @Test
+    void moveToANewInputRepeatsAnErasureThatHasFollowedTheBackup() {
+        exportFirstPayment();
+        old.eraseMerchant("m");
+        old.killWorker();
+        moveToInput("moved", "second-input");
+
+        fixture.cluster.append(
+                MigrationFixture.createPayment(new TopicPartition("second-input", 0), "m", "next", 1, START_MS));
+
+        assertThat(fixture.readResults("output", 2).get(1)).contains("\"total_minor\":1,");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runningApplicationRefusesOnlyABackupThatPrecedesAnErasure(boolean isErasedLater) {
+        exportFirstPayment();
+        old.eraseMerchant("m");
+        if (!isErasedLater) {
+            Path first = backup.getParent();
+            assertThat(first.toFile().renameTo(directory.resolve("first").toFile()))
+                    .isTrue();
+            backup = old.exportState();
+        }
+        Job running = fixture.new Job("running", "second-input", "second-output", 1, false);
+
+        if (isErasedLater) {
+            assertRefusal(() -> running.importBackup(backup), "erased a merchant after the backup");
+        } else {
+            running.importBackup(backup);
+        }
     }
 
     private void assertImportsAreUnknownAfterAReset() {
@@ -377,7 +448,6 @@ class RestoreSimulationTest {
     }
 
     @Test
-    @KnownBug("Expecting code to raise a throwable")
     void moveIsRefusedIfOneUnreadPaymentHasExpiredBeforeTheExport() {
         old = fixture.new Job("old", "input", "output", 1, false);
         sendPayment("first", 100, START_MS);
@@ -460,7 +530,7 @@ class RestoreSimulationTest {
         old.killWorker();
         Job next = restoreBackup("new", "new-output");
         next.importFiles(ids);
-        cutOver(next, null, Risk.PROVISIONAL_RESULTS);
+        cutOver(next, null, Risk.PROVISIONAL_RESULTS, Risk.LATE_EXPIRY);
         return fixture.readResults("new-output", resultCount);
     }
 

@@ -1,0 +1,179 @@
+package dev.attest.migration;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
+import dev.attest.execution.HandoverState;
+import dev.attest.log.InputNames;
+import dev.attest.program.Erasure;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
+import dev.attest.task.InheritedErasureCount;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One observation of the erasures that the exported application and its successors have applied since a backup. The new
+ * application repeats each at its position in the same input, or before the first payment of a new input.
+ */
+final class LaterErasures {
+    private final ApplicationTasks tasks;
+    private final TaskPhases phases;
+    private final TopicView input;
+    private final ControlView control;
+    private final Map<Integer, RestoreState.SourceTask> exported;
+    private final List<ControlRecord.CommittedErasure> copies = new ArrayList<>();
+
+    /** The applications with an erasure that cannot be repeated. */
+    private final Set<String> unrepeatedIds = new TreeSet<>();
+
+    /** {@code startsNewInput} says that no record of the input precedes the end of the exported one. Blocks. */
+    LaterErasures(ApplicationTasks tasks, RestoreState restore, TaskPhases phases, boolean startsNewInput) {
+        this.tasks = tasks;
+        this.phases = phases;
+        input = phases.input();
+        exported = restore.listTasks().stream()
+                .collect(Collectors.toMap(RestoreState.SourceTask::partition, task -> task));
+        Applications applications = tasks.observeApplications();
+        control = applications.getMetadata(tasks.getApplicationId()).control();
+        Set<String> ids = new LinkedHashSet<>();
+        restore.findApplicationId().ifPresent(id -> {
+            ids.add(id);
+            ids.addAll(applications.listSuccessors(id));
+        });
+        ids.remove(tasks.getApplicationId());
+        for (String id : ids) {
+            applications.findMetadata(id).ifPresent(metadata -> {
+                int taskCount = metadata.getTaskCount(id);
+                for (int task = 0; task < taskCount; task++) {
+                    var tombstones =
+                            metadata.control().getErasures().getTombstones(task).values();
+                    RestoreState.SourceTask source =
+                            restore.findApplicationId().equals(Optional.of(id)) ? exported.get(task) : null;
+                    if (source == null || tombstones.size() != source.erasureCount()) {
+                        for (Erasure tombstone : tombstones) {
+                            addTombstone(id, task, taskCount, tombstone, startsNewInput);
+                        }
+                    }
+                }
+            });
+        }
+    }
+
+    private void addTombstone(String id, int task, int taskCount, Erasure tombstone, boolean startsNewInput) {
+        SortedMap<String, Erasure.Position> positions = new TreeMap<>(tombstone.positions());
+        positions.keySet().removeIf(name -> Applications.isImportTopic(InputNames.getTopic(name)));
+        boolean isOfExportedTopic = true;
+        boolean isOfInput = taskCount == phases.commits().size();
+        boolean isAtBackup = true;
+        for (var entry : positions.entrySet()) {
+            RestoreState.SourceTask source =
+                    exported.get(InputNames.parseName(entry.getKey(), task).partition());
+            String topicId = TopicView.formatId(entry.getValue().topicId());
+            long distance = entry.getValue().offset() - (source == null ? 0 : source.nextOffset());
+            boolean isComparable = source == null
+                    || source.topicId().isEmpty()
+                    || source.topicId().equals(topicId);
+            if (isComparable && distance < 0) {
+                return;
+            }
+            isOfExportedTopic &= isComparable;
+            isAtBackup &= isComparable && distance == 0;
+            isOfInput &= topicId.equals(input.id().toString());
+        }
+        if (isOfInput) {
+            addCopy(id, task, tombstone, positions);
+        } else if (isAtBackup || (isOfExportedTopic && startsNewInput)) {
+            // The merchant can belong to any task.
+            IntStream.range(0, phases.commits().size())
+                    .forEach(target -> addCopy(id, target, tombstone, new TreeMap<>()));
+        } else if (isOfExportedTopic || tombstone.streamTimeMs() >= getMinStreamTimeMs()) {
+            unrepeatedIds.add(id);
+        }
+    }
+
+    private long getMinStreamTimeMs() {
+        return phases.commits().stream()
+                .mapToLong(InputProgress::streamTimeMs)
+                .filter(timeMs -> timeMs > 0)
+                .min()
+                .orElse(0);
+    }
+
+    /** Without {@code positions}, the erasure precedes every payment. */
+    private void addCopy(String id, int task, Erasure tombstone, SortedMap<String, Erasure.Position> positions) {
+        if (control.getErasures().getTombstones(task).containsKey(tombstone.id())) {
+            return;
+        }
+        positions.putIfAbsent(input.name(), new Erasure.Position(TopicView.toUuid(input.id()), 0));
+        boolean isPassed = phases.streamPartitions()
+                .filter(partition -> partition % phases.commits().size() == task)
+                .anyMatch(partition -> mayHavePassed(partition, positions.get(phases.getName(partition))));
+        if (isPassed || !control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)) {
+            unrepeatedIds.add(id);
+            return;
+        }
+        copies.add(new ControlRecord.CommittedErasure(
+                task,
+                new Erasure(
+                        tombstone.id(),
+                        tombstone.subjectHash(),
+                        positions,
+                        tombstone.streamTimeMs(),
+                        tombstone.applicationId().or(() -> Optional.of(id)))));
+    }
+
+    private boolean mayHavePassed(int partition, Erasure.@Nullable Position position) {
+        HandoverState handover = phases.getHandover(partition);
+        return handover.isFinal()
+                || handover.endOffset() > Math.max(handover.startOffset(), position == null ? 0 : position.offset());
+    }
+
+    /** Describes the erasures that {@link #copyTombstones} omits. */
+    Optional<String> describeUnrepeated() {
+        return Optional.of(unrepeatedIds)
+                .filter(ids -> !ids.isEmpty())
+                .map(
+                        ids -> "Application " + String.join(" and ", ids)
+                                + " can have erased a merchant after the backup, whose total would return. Export again. Or restore this"
+                                + " backup into a new application at feature level 5 that waits with --await-cutover, and erase nothing"
+                                + " until its cut-over ends. On a copy of the input, only 'attest erase' after the cut-over repeats it");
+    }
+
+    /** Returns once each task knows the tombstones, also those of an interrupted command. */
+    void copyTombstones() {
+        tasks.appendToControl(copies);
+        int[] counts = IntStream.range(0, phases.commits().size())
+                .map(task -> (int) Stream.concat(
+                                control.getErasures().getTombstones(task).values().stream(),
+                                copies.stream()
+                                        .filter(copy -> copy.partition() == task)
+                                        .map(ControlRecord.CommittedErasure::tombstone))
+                        .filter(tombstone -> tombstone.applicationId().isPresent())
+                        .map(Erasure::id)
+                        .distinct()
+                        .count())
+                .toArray();
+        List<InputProgress> commits = phases.commits();
+        while (!hasCounts(commits, counts)) {
+            tasks.getCluster().sleepMs(Replay.POLL_INTERVAL_MS);
+            tasks.getSession().requestLedgers();
+            commits = tasks.readProgress();
+        }
+    }
+
+    private static boolean hasCounts(List<InputProgress> commits, int[] counts) {
+        return IntStream.range(0, counts.length)
+                .allMatch(task -> InheritedErasureCount.getCount(commits.get(task)) >= counts[task]);
+    }
+}
