@@ -30,7 +30,7 @@ public record PlanExecutor(Set<String> acceptedHashes, Consumer<String> printer)
             }
             if (plan.computeHash().equals(hash)) {
                 requireAcceptance(plan);
-                applySteps(plan);
+                applySteps(planner, plan);
                 return plan;
             }
         }
@@ -46,12 +46,14 @@ public record PlanExecutor(Set<String> acceptedHashes, Consumer<String> printer)
         }
     }
 
-    private void applySteps(Plan plan) {
+    private void applySteps(Planner planner, Plan plan) {
         plan.losses().forEach(loss -> printer.accept("Accepted: " + loss));
+        planner.recordLosses(plan);
         for (Plan.Step step : plan.steps()) {
             step.change().run();
             printer.accept("Done: " + step.description());
         }
+        planner.recordLosses(plan);
         plan.throwRefusals();
     }
 }

@@ -9,6 +9,9 @@ public interface Planner {
      */
     Plan createPlan();
 
+    /** Stores that the losses of {@code plan} are accepted. It precedes the steps, and follows them for the tasks that they halt. */
+    default void recordLosses(Plan plan) {}
+
     /** Ends every transaction that could still change the observations. Returns false if there was no writer to fence. */
     boolean fenceWriters();
 

@@ -88,6 +88,7 @@ public final class DamagedLog implements AutoCloseable {
     private final Set<UUID> unfencedSessionIds = new LinkedHashSet<>();
     private final Set<UUID> fencedSessionIds = new HashSet<>();
     private Plan.Builder plan = new Plan.Builder();
+    private final List<Loss> coveringLosses = new ArrayList<>();
     private boolean isNamedAction;
     private boolean isRestore;
     private final List<Consumer<DamagedLog>> nextActions = new ArrayList<>();
@@ -548,6 +549,7 @@ public final class DamagedLog implements AutoCloseable {
         plan = new Plan.Builder();
         isNamedAction = isNamed;
         nextActions.clear();
+        coveringLosses.clear();
         lostResultsByTask.clear();
         outputTopics = null;
         publishedOffsets = null;
@@ -557,6 +559,7 @@ public final class DamagedLog implements AutoCloseable {
             action.accept(this);
         } catch (RefusalException e) {
             plan = new Plan.Builder();
+            coveringLosses.clear();
             plan.addRefusal(String.valueOf(e.getMessage()));
         }
         return plan.build();
@@ -626,6 +629,12 @@ public final class DamagedLog implements AutoCloseable {
 
     void addLoss(Loss loss, boolean isAccepted) {
         plan.addLoss(loss, isAccepted);
+        coveringLosses.add(loss);
+    }
+
+    /** Returns those losses of the present plan that can account for an offset in the {@link FinalCheck}. */
+    List<Loss> listCoveringLosses() {
+        return coveringLosses;
     }
 
     /** Adds a loss that no evidence bounds. */
@@ -635,7 +644,11 @@ public final class DamagedLog implements AutoCloseable {
 
     /** Adds a loss that is the documented purpose of an action, so that naming that action accepts it. */
     void addImpliedLoss(Loss loss) {
-        addLoss(loss, isNamedAction);
+        plan.addLoss(loss, isNamedAction);
+        // Without a range, such a loss concerns only what its text names, such as the unread records of a former topic.
+        if (!loss.inputs().isEmpty() || loss.kind() == Loss.Kind.UNVERIFIED_RESULTS) {
+            coveringLosses.add(loss);
+        }
     }
 
     /** Makes the command fail after the steps of the plan. */

@@ -291,11 +291,14 @@ final class MirrorRestore {
     private static void releaseTask(DamagedLog own, MirroredTask task) {
         int partition = task.getPartition();
         ControlRecord.Halt halt = own.getControl().getTask(partition).halt();
-        if (!task.isLocated()) {
+        CommitHeader last = Objects.requireNonNull(own.findLastCommit(partition));
+        if (!task.isLocated() || !FinalCheck.isFailoverAccounted(own, partition, last.progress(), task.listLosses())) {
             own.readBack(own.getControlWriter()
                     .append(new ControlRecord.Halt(
                             partition,
-                            "an input position is of another topic ID. Move the task's input, then resume it",
+                            task.isLocated()
+                                    ? "its output has results that the failover has not accounted for. Stop the mirror, and run 'attest recover apply'"
+                                    : "an input position is of another topic ID. Move the task's input, then resume it",
                             new HaltCause.Unspecified(),
                             RecoveryState.EMPTY.withNotes(Set.of(HaltNote.DIVERGED, HaltNote.RESEEDED), Set.of()))));
         } else if (halt != null) {

@@ -89,6 +89,9 @@ public final class MoveInput {
                         .filter(input -> plan.getProgress().positions().containsKey(log.getName(input)))
                         .forEach(input -> acceptGaps(log, input, gap.kind(), plan, policy));
             }
+            if (plan.isMoved()) {
+                FinalCheck.checkMove(log, partition, last, plan, policy);
+            }
             plan.commitPlan();
         }
         if (!unknown.isEmpty()) {

@@ -1,5 +1,8 @@
 package dev.attest.recovery;
 
+import dev.attest.control.LossLedger;
+import java.util.Optional;
+import java.util.HashSet;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.InputRange;
@@ -39,6 +42,8 @@ final class PositionPlan {
     private final boolean isUncertain;
     private final boolean wasMoved;
     private final MovedErasures erasures;
+    private final InputProgress initialProgress;
+    private final Set<String> keptOffsetNames = new HashSet<>();
     private InputProgress progress;
     private boolean isMoved;
     private @Nullable Rewind rewind;
@@ -52,11 +57,12 @@ final class PositionPlan {
         erasures = new MovedErasures(log, partition, policy);
         progress = MoveInput.addUnreadPartitions(log, partition, FormerPositions.getProgress(log, partition, last));
         removeDeletedPartitions();
-        hasDiverged = !log.findLaterPublishedOffsets(partition, progress).isEmpty()
-                || LostCommits.mayHaveLostCommits(log, partition)
-                || mayHaveUnauditedLoss();
-        isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
+        initialProgress = progress;
         wasMoved = log.hasCommittedMove(partition, last);
+        boolean hasLaterOffsets = !log.findLaterPublishedOffsets(partition, progress).isEmpty();
+        // An operator's move back leaves the consumer group's offsets ahead too.
+        hasDiverged = (hasLaterOffsets && !wasMoved) || LostCommits.mayHaveLostCommits(log, partition) || mayHaveUnauditedLoss();
+        isUncertain = hasLaterOffsets || needsComparison();
     }
 
     /** A recreated input can have fewer partitions. */
@@ -104,6 +110,43 @@ final class PositionPlan {
         return progress;
     }
 
+    /** Returns that of the last commit, with its positions in former topics marked. */
+    InputProgress getInitialProgress() {
+        return initialProgress;
+    }
+
+    /** Returns whether commits can have followed the last one. */
+    boolean hasDiverged() {
+        return hasDiverged;
+    }
+
+    /** Returns whether the audit does not show that the results end at the state. */
+    boolean needsComparison() {
+        return hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
+    }
+
+    boolean isRewound() {
+        return rewind != null;
+    }
+
+    /** Returns whether the commit of this plan will hide which offsets the state has read. */
+    boolean isMoved() {
+        return isMoved;
+    }
+
+    /** Returns whether the current topic of the input {@code name} has the offsets that the last commit names. */
+    boolean hasStateOffsets(String name) {
+        InputPosition position = initialProgress.positions().get(name);
+        return position == null || !FormerPositions.isFormer(position) || keptOffsetNames.contains(name);
+    }
+
+    /** Returns the offset of the input {@code name} below which the task will write no result for what it has read. */
+    long getProcessedEnd(String name) {
+        return Math.max(
+                rewind == null ? FormerPositions.getOffset(initialProgress, name) : 0,
+                Math.max(FormerPositions.getOffset(progress, name), InputMoves.getHandover(progress, name).endOffset()));
+    }
+
     /** Moves {@code topic} to {@code target}. {@code keepsOffsets} states that it has the offsets of the former topic. */
     void moveInput(String topic, InputPosition target, boolean keepsOffsets) {
         InputPosition position = Objects.requireNonNull(progress.positions().get(topic));
@@ -113,6 +156,9 @@ final class PositionPlan {
         TopicPartition input = InputNames.parseName(topic, partition);
         boolean isFormer = FormerPositions.isFormer(position);
         erasures.recordMove(topic, position, target, keepsOffsets);
+        if (keepsOffsets) {
+            keptOffsetNames.add(topic);
+        }
         if (FormerPositions.isUndecided(position)) {
             checkImportOffset(input, target.offset(), keepsOffsets);
             if (!keepsOffsets && target.equals(InputProbe.getStart(log, input)) && log.isNamedAction()) {
@@ -134,19 +180,12 @@ final class PositionPlan {
                 .findFirst()
                 .orElse(null);
         isMoved |= task != null || partitions.isEmpty();
-        if (task != null && isFormer && !keepsOffsets && hasDiverged && task.hasAbortedGap(log)) {
-            log.addLoss(
-                    Loss.Kind.MISSING_RESULTS,
-                    partition,
-                    policy.maySkip(),
-                    task.output() + " has aborted results of the former " + topic + ", and has later ones");
-        }
         if (task != null && isFormer && !keepsOffsets && hasSeveralPartitions(input.topic())) {
             moveMergedPartition(task, position, target);
             return;
         }
         if (task != null && isFormer && !keepsOffsets) {
-            checkEmptyOutput(task, target.offset(), FormerPositions.getOriginalOffset(position) > 0);
+            
             if (!replayRecreatedInput(task, position, target)) {
                 moveToOtherTopic(task, position, target);
                 recordFormerResult(
@@ -374,15 +413,7 @@ final class PositionPlan {
     }
 
     private List<TaskResults> listResults() {
-        List<TaskResults> partitions = TaskResults.listResults(log, partition, progress);
-        if (partitions.isEmpty() && hasDiverged && !wasMoved) {
-            addUnverifiedResults(
-                    policy.hasPositionStatement(),
-                    "its results can end at another position than its state, " + DamagedLog.formatPositions(progress)
-                            + ", and the output does not tell. Compare them, and pass --results-match if they agree. Otherwise pass"
-                            + " --repeat-results or --skip-results");
-        }
-        return partitions;
+        return TaskResults.listResults(log, partition, progress);
     }
 
     private void checkImportOffset(TopicPartition input, long offset, boolean keepsOffsets) {
@@ -398,7 +429,7 @@ final class PositionPlan {
     }
 
     /** Returns whether the task can have written results. Those before its handover is final are the other system's. */
-    private boolean mayHaveResults(String topic) {
+    boolean mayHaveResults(String topic) {
         TaskImports imports =
                 TaskImports.findImports(log, partition, FormerPositions.getProgress(log, partition, last));
         return InputMoves.getHandover(progress, topic).isFinal() || imports == null || imports.mayHaveTakenOver(topic);
@@ -472,13 +503,13 @@ final class PositionPlan {
 
     /** Handles an input whose {@code partitions} have the offsets which the state and the results name. */
     private void alignOffsets(List<TaskResults> partitions) {
-        boolean wasRewound = rewind != null;
+        
         if (partitions.isEmpty() || !mayHaveResults(partitions.get(0).input().topic())) {
             return;
         }
         // A rewind for one partition takes the others back too, so the replays follow all checks.
         List<TaskResults> comparable = partitions.stream()
-                .filter(task -> checkResults(task, partitions, wasRewound))
+                .filter(task -> checkResults(task, partitions))
                 .toList();
         List<TaskResults> behind = comparable.stream()
                 .filter(task -> getFirstReplayedOffset(task) < getResultsEnd(task))
@@ -487,7 +518,7 @@ final class PositionPlan {
         boolean canReplay =
                 comparable.size() == partitions.size() && behind.stream().allMatch(this::canReplay);
         for (TaskResults task : behind) {
-            long offset = findReplayStart(task);
+            long offset = task.findReplayStart(log, progress);
             planReplay(task, offset, canReplay ? new OffsetRange(offset, getResultsEnd(task)) : null);
         }
         progress = ReplayPlanner.orderPartitions(progress, partitions);
@@ -498,24 +529,12 @@ final class PositionPlan {
     }
 
     /** Handles results that the state is ahead of. Returns false if the results of {@code task} are not comparable with the state. */
-    private boolean checkResults(TaskResults task, List<TaskResults> partitions, boolean wasRewound) {
+    private boolean checkResults(TaskResults task, List<TaskResults> partitions) {
         String topic = task.getName();
-
-        if (InputMoves.getHandover(progress, topic).equals(HandoverState.HELD)) {
-            if (task.getEndOffset() > 0) {
-                addUnverifiedResults(
-                        policy.mayRepeat(),
-                        "its state precedes the cut-over, but a lost commit can have taken over " + topic
-                                + ". Reseed from a newer disk. Pass --results-match if only the old system has written results, or"
-                                + " --repeat-results");
-            }
+        if (InputMoves.getHandover(progress, topic).equals(HandoverState.HELD) || task.hasForeignLastResult(log, progress)) {
             return false;
         }
         long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
-        if (task.hasForeignLastResult(log, progress)) {
-            requirePositionStatement(task, handoverEnd);
-            return false;
-        }
         if (task.getEndOffset() > 0
                 && !policy.isMatchConfirmed()
                 && SummaryReader.hasRecords(
@@ -529,37 +548,15 @@ final class PositionPlan {
                     describeHandoverGap(task, handoverEnd)
                             + ". Pass --results-match if the old system has written them, or --skip-results to continue without them");
         }
-        long resultsEnd = getResultsEnd(task);
-        checkEmptyOutput(
-                task,
-                FormerPositions.getOffset(progress, topic),
-                FormerPositions.getOffset(progress, topic) > resultsEnd);
-        // The audit needs the commits that are lost.
-        List<InputRange> gaps = hasDiverged && !wasRewound
-                ? task.findGaps(log, handoverEnd).stream()
-                        .filter(gap -> !isAudited(gap))
-                        .toList()
-                : List.of();
-        if (!gaps.isEmpty()) {
-            log.addLoss(
-                    new Loss(
-                            Loss.Kind.MISSING_RESULTS,
-                            partition,
-                            gaps,
-                            task.output() + " has lost those results, and has later ones"),
-                    policy.maySkip());
-        }
         if (task.lacksResults(log, progress)) {
             planMissingResults(task, partitions);
-        } else {
-            checkResultsOfDeletedInput(task, Math.max(handoverEnd, findEndOfOwnResults(task)));
         }
         return true;
     }
 
     private long getFirstReplayedOffset(TaskResults task) {
         return Math.max(
-                findReplayStart(task),
+                task.findReplayStart(log, progress),
                 InputMoves.getHandover(progress, task.getName()).endOffset());
     }
 
@@ -567,93 +564,6 @@ final class PositionPlan {
         long startOffset = getFirstReplayedOffset(task);
         var records = task.inputs().viewRecords(startOffset, getResultsEnd(task));
         return task.canReplay(records, task.countResultsFrom(startOffset), false);
-    }
-
-    private boolean isAudited(InputRange gap) {
-        return Stream.concat(
-                        log.getRecovery(partition).lostResults().stream().flatMap(loss -> loss.inputs().stream()),
-                        log.findLostResults(partition).stream()
-                                .flatMap(loss -> loss.listInputRanges(partition).stream()))
-                .anyMatch(range -> range.topic().equals(gap.topic())
-                        && range.partition() == gap.partition()
-                        && range.startOffset() <= gap.startOffset()
-                        && range.endOffset() >= gap.endOffset());
-    }
-
-    /** Returns the position, or the end of the input's lost history if the last result belongs to a later one than the state. */
-    private long findReplayStart(TaskResults task) {
-        InputPosition position = progress.positions().get(task.getName());
-        long offset = FormerPositions.getOffset(progress, task.getName());
-        InputPosition unread = position == null || offset == 0 || FormerPositions.isFormer(position)
-                ? null
-                : InputProbe.findFirstUnread(log, task.input(), position);
-        return unread != null
-                        && unread.offset() < Math.min(offset, task.getEndOffset())
-                        && hasLaterResult(task, unread.offset())
-                ? unread.offset()
-                : offset;
-    }
-
-    /** Returns the input offset after the last result of the history that the state has read. */
-    private long findEndOfOwnResults(TaskResults task) {
-        long divergence = findReplayStart(task);
-        if (divergence == FormerPositions.getOffset(progress, task.getName())) {
-            return task.getEndOffset();
-        }
-        RecordSummary own = task.results().findRecord(task.countResultsFrom(divergence));
-        return own == null || task.former().isLastResult(own)
-                ? divergence
-                : Math.max(divergence, own.inputOffset() + 1);
-    }
-
-    /** The input can have lost its end again, so the last result need not have its record. */
-    private static boolean hasLaterResult(TaskResults task, long offset) {
-        int count = task.countResultsFrom(offset);
-        return count > 0
-                && task.inputs().readRecords(offset, Long.MAX_VALUE, 1).stream()
-                        .anyMatch(record ->
-                                task.results().getRecord(count - 1).isResultOf(record, /* comparesTimestamps= */ true));
-    }
-
-    /** Lost commits can have written results to a former output topic, which readers have seen. Only a state that has used the current one excludes that. */
-    private void checkEmptyOutput(TaskResults task, long offset, boolean hadResults) {
-        String output = task.output().topic();
-        if (hasDiverged
-                && !policy.isMatchConfirmed()
-                && task.taskResults().findRecord(0) == null
-                && (hadResults
-                        || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
-                        || !OutputPartitionCounts.hasUsedTopic(progress, output, log.getTopicId(output)))
-                && SummaryReader.hasRecords(log, task.input(), offset, Long.MAX_VALUE)) {
-            log.addLoss(
-                    Loss.Kind.REPEATED_RESULTS,
-                    partition,
-                    policy.mayRepeat(),
-                    task.output()
-                            + " has no result. If it was recreated, lost commits can have written results for the input after offset "
-                            + offset + " to the former topic");
-        }
-    }
-
-    /** Without the input, nothing tells its lost records from transaction markers, and the changelog can have lost the history for an audit. */
-    private void checkResultsOfDeletedInput(TaskResults task, long resultsEnd) {
-        InputPosition position = progress.positions().get(task.getName());
-        if (hasDiverged
-                && !policy.isMatchConfirmed()
-                && position != null
-                && !FormerPositions.isFormer(position)
-                && resultsEnd < position.offset()
-                && (resultsEnd < task.inputs().getStartOffset()
-                        || InputProbe.hasLostRecords(log, task.input(), position))) {
-            addLoss(
-                    Loss.Kind.MISSING_RESULTS,
-                    task.input(),
-                    resultsEnd,
-                    position.offset(),
-                    policy.maySkip() || policy.mayRepeat(),
-                    "its state is ahead of its results, and " + task.input()
-                            + " no longer has that input. Pass --skip-results to continue without them");
-        }
     }
 
     /** Rewinds a state that is ahead of the results of {@code task} until it is ahead in none of {@code partitions}, or else adds their loss. */
@@ -707,19 +617,6 @@ final class PositionPlan {
             progress = ReplayExpectation.replaceAttribute(
                     progress, other.getName(), ReplayExpectation.fromProgress(found.getProgress(), other.getName()));
         }
-    }
-
-    /** A foreign last result above the position can also be that of a lost payment, which the state lacks. */
-    private void requirePositionStatement(TaskResults task, long handoverEnd) {
-        String topic = task.getName();
-        long offset = Math.max(handoverEnd, FormerPositions.getOffset(progress, topic));
-        addUnverifiedResults(
-                policy.mayRepeat() || (policy.maySkip() && task.getEndOffset() <= offset),
-                "the input cannot reproduce the last result in " + task.output() + ", which names offset "
-                        + (task.getEndOffset() - 1) + ": it belongs to another application or to an earlier history of "
-                        + topic
-                        + ". Reseed from a newer disk if there is one. Pass --results-match if the task's own results"
-                        + " end at offset " + offset + ", or else --repeat-results");
     }
 
     /** Returns whether lost commits have already read the current topic, and plans the replay of their results. */
@@ -1019,6 +916,16 @@ final class PositionPlan {
         return rewind != null || MoveInput.differsFromCommit(progress, last);
     }
 
+    /** Without {@link #needsComparison}, a move has had no {@link FinalCheck#checkMove}. */
+    private LossLedger recordMoveCheck(LossLedger ledger) {
+        LossLedger.MoveCheck earlier = ledger.moveCheck().filter(check -> wasMoved).orElse(new LossLedger.MoveCheck(false, false, false));
+        return ledger.withMoveCheck(Optional.of(new LossLedger.MoveCheck(
+                        earlier.mayRepeat() || policy.mayRepeat(),
+                        earlier.maySkip() || policy.maySkip(),
+                        earlier.isMatchConfirmed() || policy.isMatchConfirmed()))
+                .filter(check -> needsComparison() || policy.isMatchConfirmed()));
+    }
+
     /** Commits the plan, unless it changes nothing. */
     void commitPlan() {
         // The note comes first: after the commit, a repeated command would compare offsets of two histories.
@@ -1029,6 +936,9 @@ final class PositionPlan {
                         state -> isMoved
                                 ? state.withMoveParent(last.hash().toString())
                                 : state.withNotes(Set.of(), Set.of(HaltNote.MOVED)));
+            }
+            if (isMoved) {
+                log.updateRecovery(partition, state -> state.withLedger(recordMoveCheck(state.getLedger())));
             }
         };
         Rewind planned = rewind;

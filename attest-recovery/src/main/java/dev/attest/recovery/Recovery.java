@@ -303,6 +303,11 @@ public final class Recovery {
         }
 
         @Override
+        public void recordLosses(Plan plan) {
+            AcceptedLosses.recordLosses(log);
+        }
+
+        @Override
         public boolean fenceWriters() {
             return log.fenceTasks();
         }

@@ -65,7 +65,7 @@ public final class Resume {
     private static PositionPlan planPositions(DamagedLog log, int partition, CommitHeader last, ResultPolicy policy) {
         ReplacementCheck.requireExactResume(log, partition, last, policy);
         LostInput.checkPublishedOffsets(log, partition, last);
-        StateCoverage.addLosses(log, partition, last, policy);
+        
         PositionPlan plan = new PositionPlan(log, partition, last, policy);
         plan.getProgress().positions().forEach((topic, position) -> {
             if (FormerPositions.isFormer(position)) {
@@ -85,6 +85,7 @@ public final class Resume {
         plan.alignResults();
         plan.resolveLostImports();
         plan.orderImports();
+        FinalCheck.checkResume(log, partition, last, plan, policy);
         return plan;
     }
 

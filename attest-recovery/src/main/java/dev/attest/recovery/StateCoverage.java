@@ -25,13 +25,13 @@ import org.apache.kafka.common.TopicPartition;
  */
 record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPolicy policy) {
     static void addLosses(DamagedLog log, int task, CommitHeader last, ResultPolicy policy) {
-        if (!policy.isMatchConfirmed() && LostCommits.mayHaveLostCommits(log, task)) {
+        if (!policy.isMatchConfirmed()) {
             StateCoverage coverage = new StateCoverage(log, task, FormerPositions.getProgress(log, task, last), policy);
             coverage.checkUnstartedInputs();
             coverage.checkImports();
             for (TaskResults results : TaskResults.listResults(log, task, coverage.progress)) {
                 coverage.checkEarlierHistories(results);
-                coverage.checkFormerGaps(results);
+                
             }
         }
     }
@@ -135,26 +135,6 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
         }
         removeStateResults(earlier, LostInput.findStateOffset(log, results.input(), progress));
         addUnmatchedResults(results, earlier);
-    }
-
-    /** Only the former topic could show that the offsets between two of its results held no record. */
-    private void checkFormerGaps(TaskResults results) {
-        InputPosition position = progress.positions().get(results.getName());
-        RecordSummary last = results.results().findRecord(0);
-        if (position == null
-                || last == null
-                || !(FormerPositions.isFormer(position) || results.former().isLastResult(last))) {
-            return;
-        }
-        List<InputRange> ranges = results.listSkippedOffsets(log, 0);
-        if (!ranges.isEmpty()) {
-            log.addImpliedLoss(new Loss(
-                    Loss.Kind.MISSING_RESULTS,
-                    task,
-                    ranges,
-                    results.output() + " has an election or an aborted transaction in place of any results for those"
-                            + " offsets of the former topic"));
-        }
     }
 
     private boolean mayBeRecreated(String output) {

@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.store.InputPosition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.control.Agreement;
@@ -238,14 +239,13 @@ record TaskResults(
                         action);
     }
 
-    /** Returns the input from {@code startOffset} on that has no results although later input has. */
-    List<InputRange> findGaps(DamagedLog log, long startOffset) {
-        return listSkippedOffsets(log, startOffset).stream()
+    /** Returns those {@code ranges} in which the input retains a record. One without deleted offsets then starts at that record. */
+    List<InputRange> selectRecords(List<InputRange> ranges) {
+        return ranges.stream()
                 .flatMap(range -> inputs.readRecords(range.startOffset(), range.endOffset(), 1).stream()
                         .map(first -> range.startOffset() < inputs.getStartOffset()
                                 ? range
-                                : new InputRange(
-                                        input.topic(), input.partition(), first.inputOffset(), range.endOffset())))
+                                : new InputRange(input.topic(), input.partition(), first.inputOffset(), range.endOffset())))
                 .distinct()
                 .toList();
     }
@@ -259,7 +259,7 @@ record TaskResults(
             RecordSummary before = outputs.openTail(offset).findRecord(0);
             long start = Math.max(startOffset, before == null ? 0 : before.inputOffset() + 1);
             for (RecordSummary after : outputs.readRecords(offset, Long.MAX_VALUE, 1)) {
-                if (start < after.inputOffset() && (before != null || outputs.getStartOffset() == 0)) {
+                if (start < after.inputOffset()) {
                     ranges.add(new InputRange(input.topic(), input.partition(), start, after.inputOffset()));
                 }
             }
@@ -267,32 +267,47 @@ record TaskResults(
         return ranges.stream().distinct().toList();
     }
 
-    /**
-     * Like {@link #findGaps}, without the input, whose offsets can be those of a former topic. Returns whether an aborted
-     * result names an offset between those of the committed results around it.
-     */
-    boolean hasAbortedGap(DamagedLog log) {
-        ResultFormat format = Objects.requireNonNull(findFormat(log));
-        var outputs = new SummaryReader(log, output, record -> parseResult(format, record, input.partition()));
-        for (long offset : GapOffsets.listOffsets(log, output, outputs.getStartOffset())) {
-            RecordSummary before = outputs.openTail(offset).findRecord(0);
-            for (RecordSummary after : outputs.readRecords(offset, Long.MAX_VALUE, 1)) {
-                BatchPage page = log.waitForResult(
-                        "offset " + offset + " of " + output,
-                        log.getSource().getLog().readBatches(output, Math.max(offset, outputs.getStartOffset())));
-                if ((before != null || outputs.getStartOffset() == 0)
-                        && page.batches().stream()
-                                .limit(1)
-                                .filter(batch -> !batch.isMarker())
-                                .flatMap(batch -> page.decodeRecords(batch).stream())
-                                .flatMap(record -> Stream.ofNullable(parseResult(format, record, input.partition())))
-                                .anyMatch(aborted -> aborted.inputOffset() < after.inputOffset()
-                                        && (before == null || aborted.inputOffset() > before.inputOffset()))) {
-                    return true;
-                }
-            }
+    /** Returns whether no result follows the last move of the input to another topic ID. */
+    boolean hasOnlyFormerResults() {
+        RecordSummary last = results.findRecord(0);
+        return last == null || former.isLastResult(last);
+    }
+
+    /** Returns the position, or the end of the input's lost history if the last result belongs to a later one than the state. */
+    long findReplayStart(DamagedLog log, InputProgress progress) {
+        InputPosition position = progress.positions().get(getName());
+        long offset = FormerPositions.getOffset(progress, getName());
+        InputPosition unread = position == null || offset == 0 || FormerPositions.isFormer(position)
+                ? null
+                : InputProbe.findFirstUnread(log, input, position);
+        return unread != null && unread.offset() < Math.min(offset, getEndOffset()) && hasLaterResult(unread.offset())
+                ? unread.offset()
+                : offset;
+    }
+
+    /** Returns the input offset after the last result of the history that the state at {@code progress} has read. */
+    long findEndOfOwnResults(DamagedLog log, InputProgress progress) {
+        long divergence = findReplayStart(log, progress);
+        if (divergence == FormerPositions.getOffset(progress, getName())) {
+            return getEndOffset();
         }
-        return false;
+        RecordSummary own = results.findRecord(countResultsFrom(divergence));
+        return own == null || former.isLastResult(own) ? divergence : Math.max(divergence, own.inputOffset() + 1);
+    }
+
+    /** The input can have lost its end again, so the last result need not have its record. */
+    private boolean hasLaterResult(long offset) {
+        int count = countResultsFrom(offset);
+        return count > 0
+                && inputs.readRecords(offset, Long.MAX_VALUE, 1).stream()
+                        .anyMatch(record -> results.getRecord(count - 1).isResultOf(record, /* comparesTimestamps= */ true));
+    }
+
+    /** Returns whether the input retains the record of the last result, which must exist. */
+    boolean hasInputOfLastResult() {
+        RecordSummary last = results.getRecord(0);
+        return inputs.readRecords(last.inputOffset(), last.inputOffset() + 1, 1).stream()
+                .anyMatch(record -> last.isCertainResultOf(record, /* comparesTimestamps= */ false));
     }
 
     /** Returns the input offset after that of the last result, or 0. */

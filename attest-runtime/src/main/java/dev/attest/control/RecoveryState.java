@@ -31,7 +31,8 @@ public record RecoveryState(
         Optional<SortedMap<String, UUID>> formerTopicIds,
         List<HaltCause.LostResults> lostResults,
         Optional<RewindCommit> rewind,
-        Optional<String> moveParent) {
+        Optional<String> moveParent,
+        Optional<LossLedger> ledger) {
     public static final RecoveryState EMPTY = new RecoveryState(
             List.of(),
             Optional.empty(),
@@ -40,7 +41,7 @@ public record RecoveryState(
             Optional.empty(),
             List.of(),
             Optional.empty(),
-            Optional.empty());
+            Optional.empty(), Optional.empty());
 
     /** The commit with the rebuild start {@code start} has the state that preceded the changelog offset {@code endOffset}. */
     public record RewindCommit(RebuildStart start, long endOffset) {}
@@ -69,17 +70,17 @@ public record RecoveryState(
                 .filter(note -> !removed.contains(note) && (added.contains(note) || notes.contains(note)))
                 .toList();
         return new RecoveryState(
-                next, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, rewind, moveParent);
+                next, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, rewind, moveParent, ledger);
     }
 
     public RecoveryState withStateSource(StateSource source) {
         return new RecoveryState(
-                notes, Optional.of(source), reseedStart, lostImports, formerTopicIds, lostResults, rewind, moveParent);
+                notes, Optional.of(source), reseedStart, lostImports, formerTopicIds, lostResults, rewind, moveParent, ledger);
     }
 
     public RecoveryState withReseedStart(RebuildStart start) {
         return new RecoveryState(
-                notes, stateSource, Optional.of(start), lostImports, formerTopicIds, lostResults, rewind, moveParent);
+                notes, stateSource, Optional.of(start), lostImports, formerTopicIds, lostResults, rewind, moveParent, ledger);
     }
 
     /** Also sets {@link HaltNote#IMPORT_ON_DISK}. */
@@ -88,7 +89,7 @@ public record RecoveryState(
                 .distinct()
                 .toList();
         return new RecoveryState(
-                        notes, stateSource, reseedStart, positions, formerTopicIds, lostResults, rewind, moveParent)
+                        notes, stateSource, reseedStart, positions, formerTopicIds, lostResults, rewind, moveParent, ledger)
                 .withNotes(List.of(HaltNote.IMPORT_ON_DISK), List.of());
     }
 
@@ -101,12 +102,12 @@ public record RecoveryState(
                 Optional.of(new TreeMap<>(ids)),
                 lostResults,
                 rewind,
-                moveParent);
+                moveParent, ledger);
     }
 
     public RecoveryState withLostResults(List<HaltCause.LostResults> losses) {
         return new RecoveryState(
-                notes, stateSource, reseedStart, lostImports, formerTopicIds, losses, rewind, moveParent);
+                notes, stateSource, reseedStart, lostImports, formerTopicIds, losses, rewind, moveParent, ledger);
     }
 
     public RecoveryState withRewind(RewindCommit commit) {
@@ -118,7 +119,7 @@ public record RecoveryState(
                 formerTopicIds,
                 lostResults,
                 Optional.of(commit),
-                moveParent);
+                moveParent, ledger);
     }
 
     /** Also sets {@link HaltNote#MOVED}. */
@@ -131,7 +132,17 @@ public record RecoveryState(
                         formerTopicIds,
                         lostResults,
                         rewind,
-                        Optional.of(hash))
+                        Optional.of(hash), ledger)
                 .withNotes(List.of(HaltNote.MOVED), List.of());
+    }
+
+    public LossLedger getLedger() {
+        return ledger.orElse(LossLedger.EMPTY);
+    }
+
+    public RecoveryState withLedger(LossLedger value) {
+        return new RecoveryState(
+                notes, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, rewind, moveParent,
+                Optional.of(value).filter(present -> !present.equals(LossLedger.EMPTY)));
     }
 }

@@ -271,7 +271,7 @@ class IncompleteEvidenceTest extends PlanTestBase {
 
         assertThat(acceptEveryPlan(Recovery::resumeTasks))
                 .anyMatch(loss -> loss.kind() == Loss.Kind.MISSING_RESULTS
-                        && loss.description().contains("has aborted"));
+                        && loss.inputs().contains(new InputRange(input, 0, inputEnd - 1, inputEnd)));
     }
 
     @Test

@@ -254,6 +254,9 @@ class RecoveryActionsTest extends RecoveryTestBase {
         runAction(olderDisk, log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, inputEnd), false, SKIP));
         runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         assertThat(countResultsOfOneMoreInput()).isOne();
+        // The first commit after an idle period can repeat the schema.
+        producer.appendToAll();
+        runFor(1_000);
         producer.appendToAll();
         stopWorker();
 
