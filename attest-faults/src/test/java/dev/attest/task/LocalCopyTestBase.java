@@ -1,5 +1,8 @@
 package dev.attest.task;
 
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.Timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.audit.PartitionMonitor;
@@ -135,6 +138,15 @@ abstract class LocalCopyTestBase {
         long offset = cluster.append(
                 Participant.encodeRecord(record, partition, 1 << 10).get(0));
         store.apply(new CommittedRecord(record, offset));
+    }
+
+    /** Makes the next commits those of a new owner or an operator, which continues the state of {@code store}. */
+    void startTimeline(TaskStore store, boolean isOwner) {
+        store.setFeatureLevel(FeatureLevel.LATEST);
+        CommitPoint last = store.getLastCommit();
+        CommitHeader source = last == null ? null : last.header();
+        Timeline timeline = Timeline.startAfter(source, scheduler.getRandom().nextLong());
+        progress = progress.withField(Timeline.FIELD, isOwner ? timeline.withOwnerCount(source) : timeline);
     }
 
     void applyCommitsUpTo(Follower follower, int appliedCount) {

@@ -2,6 +2,7 @@ package dev.attest.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import dev.attest.faults.KnownBug;
 
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
@@ -10,7 +11,6 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
-import dev.attest.faults.KnownBug;
 import dev.attest.log.LogReader;
 import dev.attest.protocol.Follower;
 import dev.attest.store.CommitChain;
@@ -34,6 +34,7 @@ class RetentionTest extends LocalCopyTestBase {
 
     @BeforeEach
     void appendOwnCommits() {
+        startTimeline(copy.open(), /* isOwner= */ true);
         appendCommit(copy.open());
         setInputOffset(100);
         appendCommit(copy.open());
@@ -138,18 +139,65 @@ class RetentionTest extends LocalCopyTestBase {
     }
 
     @Test
-    @KnownBug("the only copy of the lost commit")
     void copyBelowTheLogStartIsKeptIfAForkCoversItsInput() {
         CommitPoint own = copy.getLastCommit();
-        cluster.getPartition(partition).loseTail(own.offset());
-        continueAfterCommit(1);
-        truncateAllCommits();
+        forkAndTruncate(/* isOwner= */ true, /* timelineCount= */ 2);
 
-        runRetention();
+        Throwable finding = catchThrowable(this::runRetention);
 
         assertThat(copy.open().getLastCommit())
                 .as("the only copy of the lost commit")
                 .isEqualTo(own);
+        assertThat(finding).isInstanceOf(LogDamageException.class).hasMessageContaining("from an earlier commit");
+    }
+
+    @Test
+    void placedCopyBelowTheLogStartIsKeptAfterAFork() {
+        CommitPoint own = copy.getLastCommit();
+        forkAndTruncate(/* isOwner= */ true, /* timelineCount= */ 2);
+
+        Throwable finding = catchThrowable(() -> {
+            try (Follower follower = new Follower(copy, changelog, host)) {
+                applyCommitsUpTo(follower, 1);
+            }
+        });
+
+        assertThat(copy.getLastCommit()).isEqualTo(own);
+        assertThat(finding).isInstanceOf(LogDamageException.class).hasMessageContaining("from an earlier commit");
+    }
+
+    /** A commit names only its last 16 timelines. */
+    @Test
+    @KnownBug("the only copy of the lost commit")
+    void copyBelowTheLogStartIsKeptAfterAForkAndManyAcquisitions() {
+        CommitPoint own = copy.getLastCommit();
+        forkAndTruncate(/* isOwner= */ true, /* timelineCount= */ 17);
+
+        var unused = catchThrowable(this::runRetention);
+
+        assertThat(copy.open().getLastCommit()).as("the only copy of the lost commit").isEqualTo(own);
+    }
+
+    @Test
+    void copyThatAnOperatorHasAbandonedIsDeleted() {
+        forkAndTruncate(/* isOwner= */ false, /* timelineCount= */ 2);
+
+        runRetention();
+
+        assertThat(copy.open().getLastCommit()).isNull();
+    }
+
+    /** The log loses commit 2. An owner or an operator continues from commit 1, and then other owners. */
+    private void forkAndTruncate(boolean isOwner, int timelineCount) {
+        cluster.getPartition(partition).loseTail(copy.getLastCommit().offset());
+        try (Follower follower = new Follower(otherOwners, changelog, host)) {
+            applyCommitsUpTo(follower, 1);
+        }
+        for (int index = 0; index < timelineCount; index++) {
+            startTimeline(otherOwners.open(), isOwner || index > 0);
+            appendCommit(otherOwners.open());
+        }
+        truncateAllCommits();
     }
 
     private void setInputOffset(long offset) {

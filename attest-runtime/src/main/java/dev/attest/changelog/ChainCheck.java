@@ -1,5 +1,6 @@
 package dev.attest.changelog;
 
+import dev.attest.store.Timeline;
 import dev.attest.control.HaltCause;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
@@ -58,6 +59,15 @@ public final class ChainCheck {
             throw new LogDamageException(
                     new HaltCause.LostCommits(),
                     "the disk holds " + describe(last) + ", but " + partition + " has no commit there");
+        }
+    }
+
+    /** Throws if the log's commit {@code logged} shows a fork that lacks {@code own}, although the log start has passed that. */
+    public static void checkTimelines(TopicPartition partition, CommitPoint own, @Nullable CommitHeader logged) {
+        if (logged != null && Timeline.provesLoss(own.header(), logged)) {
+            throw new LogDamageException(
+                    new HaltCause.LostCommits(),
+                    "the disk holds " + describe(own) + ", but " + partition + " has continued from an earlier commit");
         }
     }
 

@@ -60,6 +60,9 @@ public final class SupersessionCheck implements AutoCloseable {
         if (own == null) {
             return Result.SUPERSEDED;
         }
+        if (own.offset() < search.getOffsets().start()) {
+            ChainCheck.checkTimelines(changelog.partition(), own, last);
+        }
         // A live claim can be a dead worker's, so only a later commit shows that the task has gone on without this
         // copy.
         if (last == null

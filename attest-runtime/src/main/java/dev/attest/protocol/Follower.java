@@ -266,7 +266,7 @@ public final class Follower implements AutoCloseable {
     private void startReader() {
         if (offsetsAfterLoss != null) {
             // If the log was truncated by mistake, the commits in memory are the last ones.
-            if (!offsetsAfterLoss.poll() || !trackDiskWait(copy.pollCheckpoint(host))) {
+            if (!offsetsAfterLoss.poll() || !trackDiskWait(copy.pollCheckpoint(host)) || !pollForkCheck(offsetsAfterLoss.getResult())) {
                 return;
             }
             explainLostPosition(offsetsAfterLoss.getResult());
@@ -303,6 +303,29 @@ public final class Follower implements AutoCloseable {
         boolean isDone = trackDiskWait(copy.pollWipe(host));
         progressCount += isDone ? 0 : 1;
         return isDone;
+    }
+
+    /** A copy below the log start can be the last one of commits that the log has lost, so the timelines are compared before its wipe. */
+    private boolean pollForkCheck(OffsetRange range) {
+        CommitPoint own = copy.getLastCommit();
+        if (own == null || own.offset() >= range.start()) {
+            return true;
+        }
+        if (search == null) {
+            search = new RebuildStartSearch(changelog, 0);
+        }
+        CommitHeader logged = null;
+        try {
+            if (!search.pollLastStableCommit()) {
+                return false;
+            }
+            logged = search.getLastCommit();
+        } catch (LogDamageException e) {
+            // The search for the rebuild start finds that again, and keeps the files.
+        }
+        close();
+        ChainCheck.checkTimelines(changelog.partition(), own, logged);
+        return true;
     }
 
     private void explainLostPosition(OffsetRange range) {

@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.store.CommitHeader;
 import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
@@ -33,6 +34,7 @@ public final class VerifiedState {
     private final TaskAudit audit;
     private final List<StoreDefinition> definitions;
     private final TaggedFields timelineFields;
+    private final TaggedFields ownerTimelineFields;
     private @Nullable WriteBuffer buffer;
 
     /**
@@ -70,9 +72,10 @@ public final class VerifiedState {
         evidenceWriter = evidence.createWriter(barrier);
         audit = evidence.getAudit();
         claim = barrier.getClaim();
-        timelineFields = InputProgress.INITIAL
-                .withField(Timeline.FIELD, barrier.startTimeline(last == null ? null : last.header()))
-                .fields();
+        CommitHeader source = last == null ? null : last.header();
+        Timeline timeline = barrier.startTimeline(source);
+        timelineFields = InputProgress.INITIAL.withField(Timeline.FIELD, timeline).fields();
+        ownerTimelineFields = InputProgress.INITIAL.withField(Timeline.FIELD, timeline.withOwnerCount(source)).fields();
         buffer = store.openWriteBuffer(this.definitions);
     }
 
@@ -87,7 +90,7 @@ public final class VerifiedState {
     /** Returns {@code progress} with this claim's {@link Timeline}, if {@code level} permits it. */
     public InputProgress addTimeline(InputProgress progress, FeatureLevel level) {
         return level.isAtLeast(FeatureLevel.LEVEL_4)
-                ? progress.withFields(progress.fields().withFields(timelineFields))
+                ? progress.withFields(progress.fields().withFields(level.isAtLeast(FeatureLevel.LEVEL_5) ? ownerTimelineFields : timelineFields))
                 : progress;
     }
 

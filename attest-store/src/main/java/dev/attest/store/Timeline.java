@@ -1,5 +1,6 @@
 package dev.attest.store;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id random
  * @param ancestors the last commit that this one continues in each earlier timeline, newest first
+ * @param ownerCount how many timelines in a row, from this one back, a task's owners have started. Empty for an operator's
+ *     timeline, and below feature level 5
  */
-public record Timeline(long id, List<Point> ancestors) {
+public record Timeline(long id, List<Point> ancestors, Optional<Integer> ownerCount) {
     public static final CommitField<Timeline> FIELD = new CommitField<>(1, Timeline.class);
 
     static final int MAX_ANCESTOR_COUNT = 16;
@@ -38,7 +41,27 @@ public record Timeline(long id, List<Point> ancestors) {
                 id,
                 source == null
                         ? List.of()
-                        : streamLineage(source).limit(MAX_ANCESTOR_COUNT).toList());
+                        : streamLineage(source).limit(MAX_ANCESTOR_COUNT).toList(), Optional.empty());
+    }
+
+    /** Returns this timeline, which {@link #startAfter} has started on {@code source}, as that of an owner. */
+    public Timeline withOwnerCount(@Nullable CommitHeader source) {
+        return new Timeline(id, ancestors, Optional.of(Math.min(getOwnerCount(source), MAX_ANCESTOR_COUNT) + 1));
+    }
+
+    private static int getOwnerCount(@Nullable CommitHeader commit) {
+        Timeline timeline = commit == null ? null : commit.progress().findField(FIELD);
+        return timeline == null ? 0 : timeline.ownerCount().orElse(0);
+    }
+
+    /**
+     * Returns whether {@code logged} is on a fork that lacks {@code commit}, and that no operator has started. An operator's
+     * rewind or reseed abandons commits on purpose.
+     */
+    public static boolean provesLoss(CommitHeader commit, CommitHeader logged) {
+        List<Long> ownIds = streamLineage(commit).map(Point::timelineId).toList();
+        return compareCommits(commit, logged) == Relation.UNRELATED
+                && streamLineage(logged).limit(getOwnerCount(logged) + 1L).map(Point::timelineId).anyMatch(ownIds::contains);
     }
 
     /** Returns what {@code first} is to {@code second}. */
