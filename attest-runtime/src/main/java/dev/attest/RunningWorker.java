@@ -52,6 +52,7 @@ public final class RunningWorker implements AutoCloseable {
     private Worker startWorker() {
         WorkerResources resources = WorkerResources.open(config, program.getTopics());
         try {
+            TransactionalIdAccess.requireAccess(resources.log(), program, config, firstStart);
             Worker started =
                     new Worker(config.getWorkerSettings(), program, resources.createEnvironment(listener, firstStart));
             var unusedStop = started.getRestartRequest().thenRun(() -> {

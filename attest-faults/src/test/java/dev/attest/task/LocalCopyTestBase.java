@@ -1,8 +1,5 @@
 package dev.attest.task;
 
-import dev.attest.store.CommitPoint;
-import dev.attest.store.CommitHeader;
-import dev.attest.store.Timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.audit.PartitionMonitor;
@@ -28,6 +25,8 @@ import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.snapshot.SnapshotService;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.FeatureLevel;
@@ -36,6 +35,7 @@ import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskStore;
+import dev.attest.store.Timeline;
 import dev.attest.store.WriteBuffer;
 import dev.attest.store.engine.StateDirectories;
 import dev.attest.testkit.simulation.Scheduler;

@@ -2,7 +2,6 @@ package dev.attest.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import dev.attest.faults.KnownBug;
 
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
@@ -11,6 +10,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
+import dev.attest.faults.KnownBug;
 import dev.attest.log.LogReader;
 import dev.attest.protocol.Follower;
 import dev.attest.store.CommitChain;
@@ -175,7 +175,9 @@ class RetentionTest extends LocalCopyTestBase {
 
         var unused = catchThrowable(this::runRetention);
 
-        assertThat(copy.open().getLastCommit()).as("the only copy of the lost commit").isEqualTo(own);
+        assertThat(copy.open().getLastCommit())
+                .as("the only copy of the lost commit")
+                .isEqualTo(own);
     }
 
     @Test

@@ -210,6 +210,9 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Boolean> isForgottenProducer(long producerId);
 
+    /** Returns whether this client may describe the transactional IDs of other applications. */
+    CompletableFuture<Boolean> mayDescribeAllTransactionalIds();
+
     /** Returns the producer that holds the last stable offset, as the leader reports it. The report can be unreplicated. */
     CompletableFuture<Optional<OpenProducer>> findOldestOpenProducer(TopicPartition partition);
 

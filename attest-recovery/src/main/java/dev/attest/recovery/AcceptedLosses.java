@@ -34,15 +34,19 @@ record AcceptedLosses(List<LossLedger.Entry> entries) {
     boolean coversAllInput(Loss.Kind kind) {
         return entries.stream()
                 .anyMatch(entry -> entry.inputs().isEmpty()
-                        && (entry.kind().equals(kind.name()) || entry.kind().equals(Loss.Kind.UNVERIFIED_RESULTS.name())));
+                        && (entry.kind().equals(kind.name())
+                                || entry.kind().equals(Loss.Kind.UNVERIFIED_RESULTS.name())));
     }
 
     /** Returns the parts of {@code range} for which no loss of {@code kind} is accepted. */
     List<InputRange> listUncoveredRanges(Loss.Kind kind, InputRange range) {
-        List<InputRange> parts = coversAllInput(kind) || range.startOffset() >= range.endOffset() ? List.of() : List.of(range);
+        List<InputRange> parts =
+                coversAllInput(kind) || range.startOffset() >= range.endOffset() ? List.of() : List.of(range);
         for (LossLedger.Entry entry : entries) {
             for (InputRange accepted : entry.kind().equals(kind.name()) ? entry.inputs() : List.<InputRange>of()) {
-                parts = parts.stream().flatMap(part -> subtractRange(part, accepted)).toList();
+                parts = parts.stream()
+                        .flatMap(part -> subtractRange(part, accepted))
+                        .toList();
             }
         }
         return parts;
@@ -53,8 +57,16 @@ record AcceptedLosses(List<LossLedger.Entry> entries) {
             return Stream.of(range);
         }
         return Stream.of(
-                        new InputRange(range.topic(), range.partition(), range.startOffset(), Math.min(range.endOffset(), removed.startOffset())),
-                        new InputRange(range.topic(), range.partition(), Math.max(range.startOffset(), removed.endOffset()), range.endOffset()))
+                        new InputRange(
+                                range.topic(),
+                                range.partition(),
+                                range.startOffset(),
+                                Math.min(range.endOffset(), removed.startOffset())),
+                        new InputRange(
+                                range.topic(),
+                                range.partition(),
+                                Math.max(range.startOffset(), removed.endOffset()),
+                                range.endOffset()))
                 .filter(part -> part.startOffset() < part.endOffset());
     }
 }

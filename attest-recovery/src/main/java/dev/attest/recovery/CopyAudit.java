@@ -82,7 +82,10 @@ public final class CopyAudit {
         String commit = ChainCheck.describe(content.commit());
         long offset = content.commit().offset();
         if (offset < range.start()) {
-            ChainCheck.checkTimelines(source.openChangelog(partition).partition(), content.commit(), last == null ? null : last.record().getHeader());
+            ChainCheck.checkTimelines(
+                    source.openChangelog(partition).partition(),
+                    content.commit(),
+                    last == null ? null : last.record().getHeader());
             return new Verdict(Kind.REBUILD, commit + " is older than the log start, offset " + range.start());
         }
 

@@ -1,10 +1,10 @@
 package dev.attest.recovery;
 
+import dev.attest.control.LossLedger;
+import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
-import dev.attest.control.LossLedger;
-import dev.attest.plan.Loss;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,12 +33,14 @@ final class FinalCheck {
             StateCoverage.addLosses(log, task, last, policy);
         }
         Optional<LossLedger.MoveCheck> move = findMoveCheck(log, task, last);
-        if (policy.isMatchConfirmed() || move.filter(LossLedger.MoveCheck::isMatchConfirmed).isPresent()) {
+        if (policy.isMatchConfirmed()
+                || move.filter(LossLedger.MoveCheck::isMatchConfirmed).isPresent()) {
             return;
         }
         ResultCoverage coverage = new ResultCoverage(log, task, policy, AcceptedLosses.findLosses(log, task));
         for (TaskResults results : listResults(log, task, plan)) {
-            if (plan.needsComparison() && move.filter(LossLedger.MoveCheck::maySkip).isEmpty()) {
+            if (plan.needsComparison()
+                    && move.filter(LossLedger.MoveCheck::maySkip).isEmpty()) {
                 coverage.checkMissingTail(results, plan.getProgress());
             }
             if (move.filter(LossLedger.MoveCheck::mayRepeat).isEmpty()) {

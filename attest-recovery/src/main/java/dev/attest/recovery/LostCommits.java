@@ -33,7 +33,6 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,10 +101,10 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean 
                                 last.header().progress(),
                                 control,
                                 description),
-                /* deadLetters= */ null);
+                /* deadLetters= */ null,
+                /* countsHiddenProducers= */ false);
         reader.waitWhileAdvancing(scheduling, () -> reader.poll(scope));
 
-        Set<String> searchedTopics = new HashSet<>();
         for (var topic : description.topics().entrySet()) {
             TopicPartition name = new TopicPartition(topic.getKey(), partition);
             UUID id = topic.getValue().id();
@@ -113,14 +112,11 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean 
             if (check.getBaseline().outputs().findOffset(id) != null && !control.isOutputShared(id)) {
                 long endOffset = scheduling.waitForResult("the end of " + name, log.getHighWatermark(name));
                 check.startSearch(scope.join(), new LostCommitCheck.OutputEnd(name.topic(), id, endOffset), isFenced);
-                searchedTopics.add(name.topic());
             }
         }
         List<String> sharedTopics = listSharedTopics(source, control, description);
         check.startSharedSearch(scope.join(), sharedTopics);
-        if (scope.join().inputs() != null) {
-            searchedTopics.addAll(sharedTopics);
-        }
+
         reader.waitWhileAdvancing(scheduling, check::pollSearches);
         var groupOffsets =
                 scheduling.waitForResult("the consumer group's offsets", log.fetchPublishedOffsets(candidates));
@@ -130,7 +126,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean 
                 getMessage(
                         check.findOutputEvidence() != null ? check.findOutputEvidence() : check.findIndirectEvidence()),
                 getMessage(check.findGroupEvidence(groupOffsets, changelogId)),
-                scope.join().isAudited() || coversAllOutputs(control, searchedTopics));
+                !scope.join().hasElection() || coversAllOutputs(control, check));
         // A running owner can have committed meanwhile.
         return evidence.describeLoss() == null
                         || Objects.equals(
@@ -142,12 +138,12 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean 
     }
 
     /** Below feature level 4, a search does not report the offsets that Kafka has deleted. */
-    private static boolean coversAllOutputs(ControlView control, Set<String> topics) {
+    private static boolean coversAllOutputs(ControlView control, LostCommitCheck check) {
         Agreement agreement = control.getAgreement();
         return agreement != null
                 && control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)
                 && agreement.getDefinition().topics().keySet().stream()
-                        .allMatch(topic -> agreement.getDefinition().isOnlyInput(topic) || topics.contains(topic));
+                        .allMatch(topic -> agreement.getDefinition().isOnlyInput(topic) || check.isProof(topic));
     }
 
     private static NamedResultSearch.Inputs createInputs(

@@ -1,11 +1,9 @@
 package dev.attest.recovery;
 
-import dev.attest.control.LossLedger;
-import java.util.Optional;
-import java.util.HashSet;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.InputRange;
+import dev.attest.control.LossLedger;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.execution.ReplayExpectation;
@@ -17,9 +15,11 @@ import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -59,9 +59,12 @@ final class PositionPlan {
         removeDeletedPartitions();
         initialProgress = progress;
         wasMoved = log.hasCommittedMove(partition, last);
-        boolean hasLaterOffsets = !log.findLaterPublishedOffsets(partition, progress).isEmpty();
+        boolean hasLaterOffsets =
+                !log.findLaterPublishedOffsets(partition, progress).isEmpty();
         // An operator's move back leaves the consumer group's offsets ahead too.
-        hasDiverged = (hasLaterOffsets && !wasMoved) || LostCommits.mayHaveLostCommits(log, partition) || mayHaveUnauditedLoss();
+        hasDiverged = (hasLaterOffsets && !wasMoved)
+                || LostCommits.mayHaveLostCommits(log, partition)
+                || mayHaveUnauditedLoss();
         isUncertain = hasLaterOffsets || needsComparison();
     }
 
@@ -144,7 +147,9 @@ final class PositionPlan {
     long getProcessedEnd(String name) {
         return Math.max(
                 rewind == null ? FormerPositions.getOffset(initialProgress, name) : 0,
-                Math.max(FormerPositions.getOffset(progress, name), InputMoves.getHandover(progress, name).endOffset()));
+                Math.max(
+                        FormerPositions.getOffset(progress, name),
+                        InputMoves.getHandover(progress, name).endOffset()));
     }
 
     /** Moves {@code topic} to {@code target}. {@code keepsOffsets} states that it has the offsets of the former topic. */
@@ -185,7 +190,7 @@ final class PositionPlan {
             return;
         }
         if (task != null && isFormer && !keepsOffsets) {
-            
+
             if (!replayRecreatedInput(task, position, target)) {
                 moveToOtherTopic(task, position, target);
                 recordFormerResult(
@@ -503,7 +508,7 @@ final class PositionPlan {
 
     /** Handles an input whose {@code partitions} have the offsets which the state and the results name. */
     private void alignOffsets(List<TaskResults> partitions) {
-        
+
         if (partitions.isEmpty() || !mayHaveResults(partitions.get(0).input().topic())) {
             return;
         }
@@ -531,7 +536,8 @@ final class PositionPlan {
     /** Handles results that the state is ahead of. Returns false if the results of {@code task} are not comparable with the state. */
     private boolean checkResults(TaskResults task, List<TaskResults> partitions) {
         String topic = task.getName();
-        if (InputMoves.getHandover(progress, topic).equals(HandoverState.HELD) || task.hasForeignLastResult(log, progress)) {
+        if (InputMoves.getHandover(progress, topic).equals(HandoverState.HELD)
+                || task.hasForeignLastResult(log, progress)) {
             return false;
         }
         long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
@@ -918,7 +924,8 @@ final class PositionPlan {
 
     /** Without {@link #needsComparison}, a move has had no {@link FinalCheck#checkMove}. */
     private LossLedger recordMoveCheck(LossLedger ledger) {
-        LossLedger.MoveCheck earlier = ledger.moveCheck().filter(check -> wasMoved).orElse(new LossLedger.MoveCheck(false, false, false));
+        LossLedger.MoveCheck earlier =
+                ledger.moveCheck().filter(check -> wasMoved).orElse(new LossLedger.MoveCheck(false, false, false));
         return ledger.withMoveCheck(Optional.of(new LossLedger.MoveCheck(
                         earlier.mayRepeat() || policy.mayRepeat(),
                         earlier.maySkip() || policy.maySkip(),

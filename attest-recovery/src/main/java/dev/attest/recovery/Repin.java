@@ -324,7 +324,9 @@ public final class Repin {
                 Stream.concat(earlier.lostResults().stream(), ResultRewrite.streamCause(log, partition))
                         .distinct()
                         .toList(),
-                earlier.rewind().filter(commit -> !isRecreated), Optional.empty(), earlier.ledger());
+                earlier.rewind().filter(commit -> !isRecreated),
+                Optional.empty(),
+                earlier.ledger());
         ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
         log.addAppend("halt task " + partition + ": " + reason, halt);
         return true;

@@ -1,11 +1,11 @@
 package dev.attest.recovery;
 
-import dev.attest.store.InputPosition;
-import dev.attest.store.InputProgress;
 import dev.attest.control.InputRange;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.plan.Loss;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -38,7 +38,8 @@ record ResultCoverage(DamagedLog log, int task, ResultPolicy policy, AcceptedLos
     /** Adds a loss unless the last result is the task's own. A foreign one above the position can be that of a lost payment. */
     private boolean isComparable(TaskResults results, PositionPlan plan) {
         String name = results.getName();
-        InputProgress progress = isFormer(plan.getInitialProgress(), name) ? plan.getProgress() : plan.getInitialProgress();
+        InputProgress progress =
+                isFormer(plan.getInitialProgress(), name) ? plan.getProgress() : plan.getInitialProgress();
         HandoverState handover = InputMoves.getHandover(progress, name);
         if (handover.equals(HandoverState.HELD)) {
             if (results.getEndOffset() > 0) {
@@ -57,8 +58,10 @@ record ResultCoverage(DamagedLog log, int task, ResultPolicy policy, AcceptedLos
         addUnverifiedResults(
                 policy.mayRepeat() || (policy.maySkip() && results.getEndOffset() <= offset),
                 "the input cannot reproduce the last result in " + results.output() + ", which names offset "
-                        + (results.getEndOffset() - 1) + ": it belongs to another application or to an earlier history of "
-                        + name + ". Reseed from a newer disk if there is one. Pass --results-match if the task's own results"
+                        + (results.getEndOffset() - 1)
+                        + ": it belongs to another application or to an earlier history of "
+                        + name
+                        + ". Reseed from a newer disk if there is one. Pass --results-match if the task's own results"
                         + " end at offset " + offset + ", or else --repeat-results");
         return false;
     }
@@ -70,7 +73,9 @@ record ResultCoverage(DamagedLog log, int task, ResultPolicy policy, AcceptedLos
         String output = results.output().topic();
         long offset = FormerPositions.getOffset(plan.getProgress(), name);
         boolean hadResults = FormerPositions.getOffset(state, name)
-                > (plan.hasStateOffsets(name) ? InputMoves.getHandover(state, name).endOffset() : 0);
+                > (plan.hasStateOffsets(name)
+                        ? InputMoves.getHandover(state, name).endOffset()
+                        : 0);
         if (!policy.isMatchConfirmed()
                 && !isFormer(plan.getProgress(), name)
                 && results.taskResults().findRecord(0) == null
@@ -82,7 +87,8 @@ record ResultCoverage(DamagedLog log, int task, ResultPolicy policy, AcceptedLos
                     Loss.Kind.REPEATED_RESULTS,
                     task,
                     policy.mayRepeat(),
-                    results.output() + " has no result. If it was recreated, lost commits can have written results for the input after offset "
+                    results.output()
+                            + " has no result. If it was recreated, lost commits can have written results for the input after offset "
                             + offset + " to the former topic");
         }
     }
@@ -90,20 +96,32 @@ record ResultCoverage(DamagedLog log, int task, ResultPolicy policy, AcceptedLos
     private void checkGaps(TaskResults results, PositionPlan plan) {
         String name = results.getName();
         boolean hasInput = plan.hasStateOffsets(name) && !results.hasOnlyFormerResults();
-        long startOffset = hasInput ? InputMoves.getHandover(plan.getInitialProgress(), name).endOffset() : 0;
+        long startOffset = hasInput
+                ? InputMoves.getHandover(plan.getInitialProgress(), name).endOffset()
+                : 0;
         long endOffset = hasInput ? plan.getProcessedEnd(name) : Long.MAX_VALUE;
         List<InputRange> skipped = results.listSkippedOffsets(log, startOffset).stream()
-                .flatMap(range -> listUncovered(Loss.Kind.MISSING_RESULTS, results, range.startOffset(), Math.min(range.endOffset(), endOffset)).stream())
+                .flatMap(range -> listUncovered(
+                        Loss.Kind.MISSING_RESULTS, results, range.startOffset(), Math.min(range.endOffset(), endOffset))
+                        .stream())
                 .distinct()
                 .toList();
         List<InputRange> proven = hasInput ? results.selectRecords(skipped) : List.of();
-        addLoss(Loss.Kind.MISSING_RESULTS, proven, policy.maySkip(), results.output() + " has lost those results, and has later ones");
-        Predicate<InputRange> isDeleted = range -> range.startOffset() < results.inputs().getStartOffset() && !proven.contains(range);
         addLoss(
                 Loss.Kind.MISSING_RESULTS,
-                skipped.stream().filter(range -> !hasInput || isDeleted.test(range)).toList(),
+                proven,
+                policy.maySkip(),
+                results.output() + " has lost those results, and has later ones");
+        Predicate<InputRange> isDeleted =
+                range -> range.startOffset() < results.inputs().getStartOffset() && !proven.contains(range);
+        addLoss(
+                Loss.Kind.MISSING_RESULTS,
+                skipped.stream()
+                        .filter(range -> !hasInput || isDeleted.test(range))
+                        .toList(),
                 log.isNamedAction(),
-                results.output() + " has an election or an aborted transaction in place of any results for those offsets"
+                results.output()
+                        + " has an election or an aborted transaction in place of any results for those offsets"
                         + (hasInput ? ", which the input has deleted" : " of the former topic"));
     }
 
@@ -115,9 +133,11 @@ record ResultCoverage(DamagedLog log, int task, ResultPolicy policy, AcceptedLos
         if (policy.isMatchConfirmed() || position == null || FormerPositions.isFormer(position)) {
             return;
         }
-        long resultsEnd = Math.max(InputMoves.getHandover(state, name).endOffset(), results.findEndOfOwnResults(log, state));
+        long resultsEnd =
+                Math.max(InputMoves.getHandover(state, name).endOffset(), results.findEndOfOwnResults(log, state));
         if (resultsEnd < position.offset()
-                && (resultsEnd < results.inputs().getStartOffset() || InputProbe.hasLostRecords(log, results.input(), position))) {
+                && (resultsEnd < results.inputs().getStartOffset()
+                        || InputProbe.hasLostRecords(log, results.input(), position))) {
             addLoss(
                     Loss.Kind.MISSING_RESULTS,
                     listUncovered(Loss.Kind.MISSING_RESULTS, results, resultsEnd, position.offset()),
@@ -156,7 +176,8 @@ record ResultCoverage(DamagedLog log, int task, ResultPolicy policy, AcceptedLos
                 && results.hasInputOfLastResult()) {
             addLoss(
                     Loss.Kind.REPEATED_RESULTS,
-                    results.selectRecords(listUncovered(Loss.Kind.REPEATED_RESULTS, results, offset, results.getEndOffset())),
+                    results.selectRecords(
+                            listUncovered(Loss.Kind.REPEATED_RESULTS, results, offset, results.getEndOffset())),
                     policy.mayRepeat(),
                     "it would process those records, and " + results.output() + " has their results. Reseed from a"
                             + " newer disk, or pass --repeat-results. Pass --results-match if they are another application's");

@@ -65,7 +65,7 @@ public final class Resume {
     private static PositionPlan planPositions(DamagedLog log, int partition, CommitHeader last, ResultPolicy policy) {
         ReplacementCheck.requireExactResume(log, partition, last, policy);
         LostInput.checkPublishedOffsets(log, partition, last);
-        
+
         PositionPlan plan = new PositionPlan(log, partition, last, policy);
         plan.getProgress().positions().forEach((topic, position) -> {
             if (FormerPositions.isFormer(position)) {

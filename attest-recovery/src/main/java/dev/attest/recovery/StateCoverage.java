@@ -31,7 +31,6 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
             coverage.checkImports();
             for (TaskResults results : TaskResults.listResults(log, task, coverage.progress)) {
                 coverage.checkEarlierHistories(results);
-                
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.store.InputPosition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.control.Agreement;
@@ -8,11 +7,11 @@ import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.InputRange;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.execution.ReplayDigest;
-import dev.attest.log.BatchPage;
 import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.engine.KeyValueReplay;
 import java.util.ArrayList;
@@ -29,7 +28,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -245,7 +243,8 @@ record TaskResults(
                 .flatMap(range -> inputs.readRecords(range.startOffset(), range.endOffset(), 1).stream()
                         .map(first -> range.startOffset() < inputs.getStartOffset()
                                 ? range
-                                : new InputRange(input.topic(), input.partition(), first.inputOffset(), range.endOffset())))
+                                : new InputRange(
+                                        input.topic(), input.partition(), first.inputOffset(), range.endOffset())))
                 .distinct()
                 .toList();
     }
@@ -300,7 +299,8 @@ record TaskResults(
         int count = countResultsFrom(offset);
         return count > 0
                 && inputs.readRecords(offset, Long.MAX_VALUE, 1).stream()
-                        .anyMatch(record -> results.getRecord(count - 1).isResultOf(record, /* comparesTimestamps= */ true));
+                        .anyMatch(record ->
+                                results.getRecord(count - 1).isResultOf(record, /* comparesTimestamps= */ true));
     }
 
     /** Returns whether the input retains the record of the last result, which must exist. */

@@ -44,7 +44,14 @@ public final class AuditRehearsal {
         result = TearCheck.findTear(history, last.offset(), OutputTopics.UNKNOWN)
                 .thenCompose(tear -> reader.waitForAttempt(changelog.log().fetchPublishedOffsets(List.of(own))))
                 .thenCompose(offsets -> OrphanScope.fetchScope(
-                        history, last, control, description, monitor, /* inputs= */ null, /* deadLetters= */ null))
+                        history,
+                        last,
+                        control,
+                        description,
+                        monitor,
+                        /* inputs= */ null,
+                        /* deadLetters= */ null,
+                        /* countsHiddenProducers= */ false))
                 .thenCompose(scope -> reader.findEndOffset(partition)
                         .thenCompose(end -> new OrphanResultSearch(
                                         scope, new NamedResultSearch(scope), partition, /* includesUnlisted= */ false)

@@ -149,6 +149,12 @@ public final class EvidenceReader {
                                 source -> source.isForgottenProducer(producerId)));
     }
 
+    /** Gives whether the ACLs keep {@link #mayBeSessionProducer} from telling a forgotten producer from another application's. */
+    CompletableFuture<Boolean> areProducersHidden() {
+        return sendRequest("check the access to other transactional IDs", Log::mayDescribeAllTransactionalIds)
+                .thenApply(mayDescribe -> !mayDescribe);
+    }
+
     static <T> CompletableFuture<Void> runAll(Collection<T> inputs, Function<T, CompletableFuture<?>> check) {
         return CompletableFuture.allOf(inputs.stream().map(check).toArray(CompletableFuture<?>[]::new));
     }

@@ -19,11 +19,14 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,9 @@ public final class LostCommitCheck {
     private final List<CompletableFuture<Optional<LogDamageException>>> searches = new ArrayList<>();
     private final List<WriteReceipt.Append> lostAppends = new ArrayList<>();
     private final List<CompletableFuture<Optional<LogDamageException>>> lastSearches = new ArrayList<>();
+    /** By output topic, whether its ended search has covered every offset at which a lost commit can have a result. */
+    private final Map<String, BooleanSupplier> proofs = new HashMap<>();
+
     private @Nullable WriteReceipt receipt;
     private @Nullable CompletableFuture<?> receiptCheck;
 
@@ -148,9 +154,14 @@ public final class LostCommitCheck {
                         || !scope.listProducerIds(changelog).isEmpty())) {
             startOffset = 0L;
         }
+        NamedResultSearch named = new NamedResultSearch(scope);
+        // An output that ends below the baseline has lost its tail, and can have had any results there.
+        if (baseline.outputs().findOffset(output.topicId()) != null
+                && Objects.requireNonNull(startOffset) <= output.offset()) {
+            proofs.put(output.topic(), () -> !named.hasHiddenProducer());
+        }
         if (startOffset != null && startOffset < output.offset()) {
             TopicPartition partition = new TopicPartition(output.topic(), changelog.partition());
-            NamedResultSearch named = new NamedResultSearch(scope);
             searches.add(new OrphanResultSearch(
                             scope,
                             named,
@@ -158,7 +169,7 @@ public final class LostCommitCheck {
                             /* includesUnlisted= */ !lacksFirstBaseline || scope.mayLackAllRecords())
                     .findOrphan(new OffsetRange(startOffset, output.offset()), awaitsMarkers)
                     .thenCompose(orphan -> orphan.isPresent()
-                            ? completedFuture(orphan.map(trace -> createException(partition, trace)))
+                            ? completedFuture(orphan.map(trace -> createException(partition, trace, named)))
                             : findNamedOrphan(named)));
             if (!lacksFirstBaseline || scope.mayLackAllRecords()) {
                 lastSearches.add(scope.findExpiredRange(List.of(partition), startOffset, /* defaultOffset= */ -1));
@@ -177,13 +188,17 @@ public final class LostCommitCheck {
                 && !topics.isEmpty()
                 && scope.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
             NamedResultSearch named = new NamedResultSearch(scope);
+            // Otherwise the search needs the other tasks' changelogs, which a reseed or an older release can have
+            // truncated.
+            topics.forEach(topic -> proofs.put(topic, named::isComplete));
             lastSearches.add(
                     0,
                     SharedOrphanSearch.findOrphan(scope, named, topics)
                             .thenCompose(orphan -> findNamedOrphan(named)
                                     .thenApply(own -> own.or(() -> orphan.filter(found -> !named.excludesTask())
                                             .map(found -> createLoss(describeResults(found.getKey(), found.getValue())
-                                                    + ", unless they are those of another task"))))));
+                                                    + ", unless they are those of another task"
+                                                    + describeHiddenProducer(named)))))));
             lastSearches.add(scope.findExpiredRange(
                     topics.stream()
                             .flatMap(topic ->
@@ -219,12 +234,26 @@ public final class LostCommitCheck {
         return "commits whose results are in " + output + ", as at offset " + offset;
     }
 
-    private LogDamageException createException(TopicPartition output, Trace orphan) {
+    private LogDamageException createException(TopicPartition output, Trace orphan, NamedResultSearch named) {
         BatchHeader first = orphan.batches().get(0);
         return orphan.isOpen()
                 ? new HangingTransaction(output, first.baseOffset(), first.getTransactionId())
                         .createException(changelog)
-                : createLoss(describeResults(output, first.baseOffset()));
+                : createLoss(describeResults(output, first.baseOffset()) + describeHiddenProducer(named));
+    }
+
+    private static String describeHiddenProducer(NamedResultSearch named) {
+        return named.hasHiddenProducer()
+                ? ", unless another application wrote them, which only the ACL Describe on all transactional IDs shows"
+                : "";
+    }
+
+    /**
+     * Returns whether the ended searches of {@code topic} are a proof if they have no finding. It is false for a topic that
+     * was not searched, or of which a search has left out a range or could not attribute a transaction.
+     */
+    public boolean isProof(String topic) {
+        return proofs.containsKey(topic) && proofs.get(topic).getAsBoolean();
     }
 
     /** Returns whether all searches have ended. */

@@ -99,6 +99,7 @@ public final class NamedResultSearch {
 
     private final long commitOffset;
     private boolean hasSkippedRange;
+    private boolean hasHiddenProducer;
     private @Nullable CompletableFuture<Boolean> takeoverCheck;
 
     /** It finds nothing without {@link OrphanScope#inputs}, or without an election. */
@@ -181,8 +182,35 @@ public final class NamedResultSearch {
                         ? mayHaveTakenOver()
                         : completedFuture(false))
                 .thenCompose(countsForgotten -> countsForgotten
-                        ? history.reader.mayBeSessionProducer(producerId, knownIds)
+                        ? history.reader
+                                .mayBeSessionProducer(producerId, knownIds)
+                                .thenCompose(isSession -> isSession ? completedFuture(true) : checkHiddenProducer())
                         : history.reader.isSessionProducer(producerId, knownIds));
+    }
+
+    /** Gives whether a producer that no visible transactional ID names counts as a session. If it can be one but does not count, the search proves nothing. */
+    private CompletableFuture<Boolean> checkHiddenProducer() {
+        return inputs != null
+                ? completedFuture(false)
+                : history.reader.areProducersHidden().thenApply(isHidden -> {
+                    hasHiddenProducer |= isHidden;
+                    return isHidden && scope.countsHiddenProducers();
+                });
+    }
+
+    /** Returns whether the ACLs have kept this search from attributing a transaction. */
+    boolean hasHiddenProducer() {
+        return hasHiddenProducer;
+    }
+
+    /** Notes that an output is not searched, although it can have results of lost commits. */
+    void markSkippedRange() {
+        hasSkippedRange = true;
+    }
+
+    /** Returns whether every scanned result was compared with the task's positions, and no range was left out. */
+    boolean isComplete() {
+        return inputs != null && !hasSkippedRange;
     }
 
     /** Gives false if each input still awaits its handover, so that the task writes no result now either. */
@@ -205,7 +233,7 @@ public final class NamedResultSearch {
 
     /** Returns whether the scans show that every orphan is another task's. */
     boolean excludesTask() {
-        return inputs != null && inputs.sharedInputs().isEmpty() && !hasSkippedRange && suspects.isEmpty();
+        return isComplete() && Objects.requireNonNull(inputs).sharedInputs().isEmpty() && suspects.isEmpty();
     }
 
     /** Gives a scanned result that matches the input record which it names. */

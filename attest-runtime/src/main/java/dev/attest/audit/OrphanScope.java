@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitOffset that of the last commit, or 0
  * @param inputs null unless results name their input records
  * @param deadLetters null if the application has no such topic, or the caller does not know it
+ * @param countsHiddenProducers whether a producer that the ACLs hide counts as a lost session, because nothing else attributes its records
  * @param isAudited whether an owner has checked the changelog in its present {@code leaderEpoch}
  */
 public record OrphanScope(
@@ -35,6 +36,7 @@ public record OrphanScope(
         long commitOffset,
         NamedResultSearch.@Nullable Inputs inputs,
         @Nullable DeadLetterOrigin deadLetters,
+        boolean countsHiddenProducers,
         int leaderEpoch,
         boolean isAudited) {
 
@@ -46,7 +48,8 @@ public record OrphanScope(
             LogDescription description,
             PartitionMonitor monitor,
             NamedResultSearch.@Nullable Inputs inputs,
-            @Nullable DeadLetterOrigin deadLetters) {
+            @Nullable DeadLetterOrigin deadLetters,
+            boolean countsHiddenProducers) {
         long commitOffset = last == null ? 0 : last.offset();
         long nowMs = history.reader.getNowMs();
         // A later election loses no commit unless it loses the barrier too, which the first commit's GapCheck finds.
@@ -65,12 +68,13 @@ public record OrphanScope(
                         commitOffset,
                         inputs,
                         deadLetters,
+                        countsHiddenProducers,
                         epoch,
                         stated.stream().anyMatch(epochs -> epochs.changelogEpoch() == epoch)));
     }
 
     /** Returns whether the changelog can have lost commits. */
-    boolean hasElection() {
+    public boolean hasElection() {
         return leaderEpoch > 0 && !isAudited;
     }
 

@@ -91,11 +91,15 @@ final class SharedOrphanSearch {
                 .toList();
         return scope.history()
                 .findCheckpoint()
-                // Older releases bound no search.
-                .thenCompose(checkpoint -> checkpoint.isEmpty()
-                                && scope.history().findOldCommitOffset().isPresent()
-                        ? completedFuture(null)
-                        : search.readEach(outputs, output -> search.selectRange(output, checkpoint)))
+                .thenCompose(checkpoint -> {
+                    // Older releases bound no search.
+                    if (checkpoint.isEmpty()
+                            && scope.history().findOldCommitOffset().isPresent()) {
+                        named.markSkippedRange();
+                        return completedFuture(null);
+                    }
+                    return search.readEach(outputs, output -> search.selectRange(output, checkpoint));
+                })
                 .thenCompose(done -> search.searchOutputs(
                         named,
                         outputs.stream().filter(search.ranges::containsKey).iterator()))

@@ -202,7 +202,8 @@ public final class TaskAudit {
                         context.description(),
                         context.monitor(),
                         inputs,
-                        context.deadLetters())
+                        context.deadLetters(),
+                        /* countsHiddenProducers= */ inputs == null)
                 .thenAcceptBoth(tail, (scope, transactions) -> {
                     orphanScope = scope;
                     changelogEpoch = scope.leaderEpoch();

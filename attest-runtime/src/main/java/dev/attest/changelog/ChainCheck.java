@@ -1,10 +1,10 @@
 package dev.attest.changelog;
 
-import dev.attest.store.Timeline;
 import dev.attest.control.HaltCause;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.Timeline;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 

@@ -49,6 +49,7 @@ public final class AttestConfig implements KafkaConfig {
     public static final String WORKER_NAME = "worker.name";
     public static final String WORKER_ZONE = "worker.zone";
     public static final String TOPICS_SHARED_WITH = "topics.shared.with";
+    public static final String TRANSACTIONAL_IDS_HIDDEN = "transactional.ids.hidden";
     public static final String MEMORY_BUDGET_BYTES = "memory.budget.bytes";
     public static final String WRITE_BUFFER_BYTES = "write.buffer.bytes";
     public static final String HEARTBEAT_INTERVAL_MS = "heartbeat.interval.ms";
@@ -189,6 +190,12 @@ public final class AttestConfig implements KafkaConfig {
                     "",
                     LOW,
                     "The IDs of other applications that may have the same input and output at this one's first start, or * for any.")
+            .define(
+                    TRANSACTIONAL_IDS_HIDDEN,
+                    BOOLEAN,
+                    false,
+                    LOW,
+                    "Lets a library job start without the ACL Describe on all transactional IDs. Another application's transaction in an output can then halt a task after a broker's restart.")
             .define(
                     MAX_FEATURE_LEVEL,
                     INT,
@@ -396,6 +403,10 @@ public final class AttestConfig implements KafkaConfig {
 
     public Set<String> getSharingApplicationIds() {
         return Set.copyOf(values.getList(TOPICS_SHARED_WITH));
+    }
+
+    public boolean mayHideTransactionalIds() {
+        return values.getBoolean(TRANSACTIONAL_IDS_HIDDEN);
     }
 
     public PeerSettings getPeerSettings() {

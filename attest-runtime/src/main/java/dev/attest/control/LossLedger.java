@@ -20,7 +20,8 @@ public record LossLedger(List<Entry> losses, Optional<MoveCheck> moveCheck) {
     public record MoveCheck(boolean mayRepeat, boolean maySkip, boolean isMatchConfirmed) {}
 
     public LossLedger withLosses(List<Entry> added) {
-        return new LossLedger(Stream.concat(losses.stream(), added.stream()).distinct().toList(), moveCheck);
+        return new LossLedger(
+                Stream.concat(losses.stream(), added.stream()).distinct().toList(), moveCheck);
     }
 
     public LossLedger withMoveCheck(Optional<MoveCheck> value) {

@@ -41,7 +41,8 @@ public record RecoveryState(
             Optional.empty(),
             List.of(),
             Optional.empty(),
-            Optional.empty(), Optional.empty());
+            Optional.empty(),
+            Optional.empty());
 
     /** The commit with the rebuild start {@code start} has the state that preceded the changelog offset {@code endOffset}. */
     public record RewindCommit(RebuildStart start, long endOffset) {}
@@ -75,12 +76,28 @@ public record RecoveryState(
 
     public RecoveryState withStateSource(StateSource source) {
         return new RecoveryState(
-                notes, Optional.of(source), reseedStart, lostImports, formerTopicIds, lostResults, rewind, moveParent, ledger);
+                notes,
+                Optional.of(source),
+                reseedStart,
+                lostImports,
+                formerTopicIds,
+                lostResults,
+                rewind,
+                moveParent,
+                ledger);
     }
 
     public RecoveryState withReseedStart(RebuildStart start) {
         return new RecoveryState(
-                notes, stateSource, Optional.of(start), lostImports, formerTopicIds, lostResults, rewind, moveParent, ledger);
+                notes,
+                stateSource,
+                Optional.of(start),
+                lostImports,
+                formerTopicIds,
+                lostResults,
+                rewind,
+                moveParent,
+                ledger);
     }
 
     /** Also sets {@link HaltNote#IMPORT_ON_DISK}. */
@@ -89,7 +106,15 @@ public record RecoveryState(
                 .distinct()
                 .toList();
         return new RecoveryState(
-                        notes, stateSource, reseedStart, positions, formerTopicIds, lostResults, rewind, moveParent, ledger)
+                        notes,
+                        stateSource,
+                        reseedStart,
+                        positions,
+                        formerTopicIds,
+                        lostResults,
+                        rewind,
+                        moveParent,
+                        ledger)
                 .withNotes(List.of(HaltNote.IMPORT_ON_DISK), List.of());
     }
 
@@ -102,7 +127,8 @@ public record RecoveryState(
                 Optional.of(new TreeMap<>(ids)),
                 lostResults,
                 rewind,
-                moveParent, ledger);
+                moveParent,
+                ledger);
     }
 
     public RecoveryState withLostResults(List<HaltCause.LostResults> losses) {
@@ -119,7 +145,8 @@ public record RecoveryState(
                 formerTopicIds,
                 lostResults,
                 Optional.of(commit),
-                moveParent, ledger);
+                moveParent,
+                ledger);
     }
 
     /** Also sets {@link HaltNote#MOVED}. */
@@ -132,7 +159,8 @@ public record RecoveryState(
                         formerTopicIds,
                         lostResults,
                         rewind,
-                        Optional.of(hash), ledger)
+                        Optional.of(hash),
+                        ledger)
                 .withNotes(List.of(HaltNote.MOVED), List.of());
     }
 
@@ -142,7 +170,14 @@ public record RecoveryState(
 
     public RecoveryState withLedger(LossLedger value) {
         return new RecoveryState(
-                notes, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, rewind, moveParent,
+                notes,
+                stateSource,
+                reseedStart,
+                lostImports,
+                formerTopicIds,
+                lostResults,
+                rewind,
+                moveParent,
                 Optional.of(value).filter(present -> !present.equals(LossLedger.EMPTY)));
     }
 }

@@ -49,7 +49,10 @@ final class TextHalts {
                         .map(match -> new InputPosition(parseLong(match, 1), Integer.parseInt(match.group(2))))
                         .toList(),
                 cause instanceof HaltCause.LostTopics ? Optional.of(new TreeMap<>()) : parseFormerIds(reason),
-                List.of(), Optional.empty(), Optional.empty(), Optional.empty());
+                List.of(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
         return new ControlRecord.Halt(partition, reason, cause, state);
     }
 

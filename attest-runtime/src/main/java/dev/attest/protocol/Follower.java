@@ -266,7 +266,9 @@ public final class Follower implements AutoCloseable {
     private void startReader() {
         if (offsetsAfterLoss != null) {
             // If the log was truncated by mistake, the commits in memory are the last ones.
-            if (!offsetsAfterLoss.poll() || !trackDiskWait(copy.pollCheckpoint(host)) || !pollForkCheck(offsetsAfterLoss.getResult())) {
+            if (!offsetsAfterLoss.poll()
+                    || !trackDiskWait(copy.pollCheckpoint(host))
+                    || !pollForkCheck(offsetsAfterLoss.getResult())) {
                 return;
             }
             explainLostPosition(offsetsAfterLoss.getResult());

@@ -1,12 +1,12 @@
 package dev.attest.protocol;
 
-import dev.attest.store.CommitHeader;
 import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.HaltCause;
 import dev.attest.execution.InputPhase;
 import dev.attest.log.LogDescription;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.FeatureLevel;
@@ -74,8 +74,11 @@ public final class VerifiedState {
         claim = barrier.getClaim();
         CommitHeader source = last == null ? null : last.header();
         Timeline timeline = barrier.startTimeline(source);
-        timelineFields = InputProgress.INITIAL.withField(Timeline.FIELD, timeline).fields();
-        ownerTimelineFields = InputProgress.INITIAL.withField(Timeline.FIELD, timeline.withOwnerCount(source)).fields();
+        timelineFields =
+                InputProgress.INITIAL.withField(Timeline.FIELD, timeline).fields();
+        ownerTimelineFields = InputProgress.INITIAL
+                .withField(Timeline.FIELD, timeline.withOwnerCount(source))
+                .fields();
         buffer = store.openWriteBuffer(this.definitions);
     }
 
@@ -90,7 +93,8 @@ public final class VerifiedState {
     /** Returns {@code progress} with this claim's {@link Timeline}, if {@code level} permits it. */
     public InputProgress addTimeline(InputProgress progress, FeatureLevel level) {
         return level.isAtLeast(FeatureLevel.LEVEL_4)
-                ? progress.withFields(progress.fields().withFields(level.isAtLeast(FeatureLevel.LEVEL_5) ? ownerTimelineFields : timelineFields))
+                ? progress.withFields(progress.fields()
+                        .withFields(level.isAtLeast(FeatureLevel.LEVEL_5) ? ownerTimelineFields : timelineFields))
                 : progress;
     }
 

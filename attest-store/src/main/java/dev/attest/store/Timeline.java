@@ -1,7 +1,7 @@
 package dev.attest.store;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,8 @@ public record Timeline(long id, List<Point> ancestors, Optional<Integer> ownerCo
                 id,
                 source == null
                         ? List.of()
-                        : streamLineage(source).limit(MAX_ANCESTOR_COUNT).toList(), Optional.empty());
+                        : streamLineage(source).limit(MAX_ANCESTOR_COUNT).toList(),
+                Optional.empty());
     }
 
     /** Returns this timeline, which {@link #startAfter} has started on {@code source}, as that of an owner. */
@@ -61,7 +62,10 @@ public record Timeline(long id, List<Point> ancestors, Optional<Integer> ownerCo
     public static boolean provesLoss(CommitHeader commit, CommitHeader logged) {
         List<Long> ownIds = streamLineage(commit).map(Point::timelineId).toList();
         return compareCommits(commit, logged) == Relation.UNRELATED
-                && streamLineage(logged).limit(getOwnerCount(logged) + 1L).map(Point::timelineId).anyMatch(ownIds::contains);
+                && streamLineage(logged)
+                        .limit(getOwnerCount(logged) + 1L)
+                        .map(Point::timelineId)
+                        .anyMatch(ownIds::contains);
     }
 
     /** Returns what {@code first} is to {@code second}. */

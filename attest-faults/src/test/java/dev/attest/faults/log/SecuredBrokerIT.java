@@ -9,6 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.Attest;
+import dev.attest.api.Application;
+import dev.attest.api.Processors;
+import dev.attest.api.Topic;
 import dev.attest.config.AttestConfig;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.PaymentsJob;
@@ -43,6 +47,7 @@ import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.internals.SecurityUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -160,6 +165,28 @@ class SecuredBrokerIT {
                         && status.workers().stream().allMatch(row -> row.runningCount() > 0));
                 worker.requireAlive();
             }
+        }
+    }
+
+    @Test
+    void libraryJobIsRefusedWhileTheAclsHideOtherTransactionalIds() throws IOException {
+        Stream.of("library-input", "library-output").forEach(topic -> cluster.createTopic(topic, 1));
+        createAcls(readDocumentedAcls("hidden", "library-input", "library-output"));
+        Topic<String, String> output = Topic.of("library-output", Serdes.String(), Serdes.String());
+        Application application = Application.builder()
+                .addOutput(output)
+                .addInput(Topic.of("library-input", Serdes.String(), Serdes.String()), Processors.forward(output))
+                .build();
+        try (KafkaFixture fixture = new KafkaFixture(cluster.getBootstrapServers())) {
+            fixture.settings.putAll(clientSettings);
+            fixture.settings.put("application.id", "hidden");
+            fixture.settings.put(
+                    AttestConfig.STATE_DIR, directory.resolve("hidden").toString());
+            assertThatThrownBy(() -> Attest.start(application, AttestConfig.of(fixture.settings)))
+                    .hasMessageContaining("Describe on all transactional IDs");
+
+            fixture.settings.put(AttestConfig.TRANSACTIONAL_IDS_HIDDEN, "true");
+            Attest.start(application, AttestConfig.of(fixture.settings)).close();
         }
     }
 

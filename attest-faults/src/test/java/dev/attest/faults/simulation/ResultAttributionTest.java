@@ -213,7 +213,6 @@ class ResultAttributionTest extends LoadedFleetTestBase {
     }
 
     @Test
-    @KnownBug("results after the loss")
     void lostSessionRepeatsNoResultIfTheAclsHideTransactionalIds() {
         truncationDelayMs = 3_600_000;
         startIdleWorker();

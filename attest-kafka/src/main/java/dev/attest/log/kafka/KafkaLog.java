@@ -550,11 +550,14 @@ public final class KafkaLog implements Log {
     @Override
     public CompletableFuture<Boolean> isForgottenProducer(long producerId) {
         return listTransactionalIds(producerId)
-                .thenCompose(ids -> ids.isEmpty()
-                        ? Futures.translateFailure(
-                                "check the access to other transactional IDs",
-                                () -> TransactionalIdLookup.mayDescribeAllIds(requests))
-                        : CompletableFuture.completedFuture(false));
+                .thenCompose(ids ->
+                        ids.isEmpty() ? mayDescribeAllTransactionalIds() : CompletableFuture.completedFuture(false));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> mayDescribeAllTransactionalIds() {
+        return Futures.translateFailure(
+                "check the access to other transactional IDs", () -> TransactionalIdLookup.mayDescribeAllIds(requests));
     }
 
     @Override

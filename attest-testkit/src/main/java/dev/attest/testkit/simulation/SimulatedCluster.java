@@ -387,6 +387,10 @@ public final class SimulatedCluster {
         hidesOtherIds = true;
     }
 
+    boolean hidesOtherTransactionalIds() {
+        return hidesOtherIds;
+    }
+
     /** The ID of a producer from {@link #beginTransaction} is never forgotten. */
     boolean isForgottenProducer(long producerId) {
         return !hidesOtherIds

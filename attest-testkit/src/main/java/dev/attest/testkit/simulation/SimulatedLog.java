@@ -419,6 +419,11 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Boolean> mayDescribeAllTransactionalIds() {
+        return CompletableFuture.completedFuture(!cluster.hidesOtherTransactionalIds());
+    }
+
+    @Override
     public CompletableFuture<Optional<OpenProducer>> findOldestOpenProducer(TopicPartition partition) {
         return connection.call(
                 new Route(Route.Kind.ADMIN, partition),
