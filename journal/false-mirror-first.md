@@ -11,4 +11,6 @@ After that read, a snapshot does not fit if the producer is not transactional or
 
 **Test.** `MirroredContentTest.listedProducerIsAPrintedLossDespiteMirrorFirst`.
 
-**Remainder.** Kafka lists no producer without idempotence, and forgets one after `producer.id.expiration.ms`. Only the read that the option omits shows their records. `recordOfAProducerWithoutAnIdGetsItsResultDespiteMirrorFirst` is a known bug.
+**Second fix.** Kafka lists no producer without idempotence, and forgets one after `producer.id.expiration.ms`. Producers that switch too early write shortly before the mirror's end, so the command now also reads the million offsets before a snapshot's position. Another producer's plain batch there causes the whole read (`recordOfAProducerWithoutAnIdGetsItsResultDespiteMirrorFirst`). That costs about 100 MB for each partition of payments; it was not timed. Always reading the whole input would take one machine days at 400,000 events/s.
+
+**Remainder.** An earlier record stays unnoticed. Only the read that the option omits shows it. `muchEarlierRecordOfAProducerWithoutAnIdGetsItsResultDespiteMirrorFirst` is a known bug.

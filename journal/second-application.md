@@ -65,12 +65,16 @@ wrong ID whose Kafka user cannot read the right application's control topic.
 
 | History A: a start must be refused | History B: it must run | Why nothing separates them |
 | --- | --- | --- |
-| The application ran, and retention or compaction removed all its results | It is new, and its output has only expired records of others | Every topic is byte for byte the same. Any recorded evidence is among the lost state. Refusing each input that has records would refuse almost every first start, and the override would become routine |
+| The application ran, and its output was recreated, or retains only later records of others | It is new, and so is its output, or only others have written that | Every topic is byte for byte the same. Any recorded evidence is among the lost state. Refusing each input that has records would refuse almost every first start, and the override would become routine |
 | A job with a `HELD` input took over from another system, and added results | It is about to take over, and the output has only the old system's transactions | Both systems write the same format, which attest cannot parse, and the start offsets are known only to the job's own code, after the start. Every healthy handover has this evidence, so a refusal would always be overridden |
 | A few results lie between the samples, among many records of other producers | The output has only those producers' records | Only a read of the whole output does, which can be terabytes before the first result. Any transactional record refuses a job without a format, so this needs plain records there |
 
 **Model review.** Agreed. The last pair is decidable, but not cheaply. On a real broker, three concurrent first starts, and a second
 ID after the loss of the first one's control topic or of all its topics, were refused.
+
+## An output that has expired
+
+The first of those pairs used to include an output whose records have all expired. That is the likeliest case: the results, the group's offsets and the state flag of a stopped application all expire after 7 days by default. A new application seldom has such an output, so an empty partition with deleted records now refuses the start, except before a handover. `attest reset` permits it (`FirstStartAdmissionTest.outputWhoseRecordsHaveAllExpiredCausesARefusalUntilAReset`).
 
 ## Two exemptions that were wrong
 

@@ -9,3 +9,5 @@ Found by a model tester. Two payments applications wrote one output. After an ex
 **Test.** `MirroredContentTest.resultOfAnotherApplicationDoesNotReachTheState`.
 
 **Remainder.** Neither a failover nor a restore in place is exact beside another writer (`restoreInPlaceBesideAnotherApplicationIsExact` is a known bug). A writer that none of those 1,000 results shows is missed if all its results follow the task's last one, at slightly higher offsets.
+
+No check can exclude that. In history A, the task accepts a payment of a new merchant at its next offset, and the mirror copies the result but not the payment. In history B, another application writes its first result there, for the same offset of its own input. The second cluster and the snapshots have the same bytes in both. A needs the result in the state, and B does not. Only a result that names its application would separate them, which changes what every reader gets.

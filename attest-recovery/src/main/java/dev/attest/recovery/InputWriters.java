@@ -20,6 +20,9 @@ import org.apache.kafka.common.TopicPartition;
  * follow each other, so an ID that recurs after another one shows two writers.
  */
 final class InputWriters {
+    /** With {@code --mirror-first}, the offsets before a snapshot's position that are read. Producers that switch early write there. */
+    private static final long RECENT_OFFSET_COUNT = 1_000_000;
+
     private static final class Writer {
         final long id;
         final long firstOffset;
@@ -82,7 +85,9 @@ final class InputWriters {
     /** The record before {@code position} is the mirror's. The first call for {@code input} reads all of it. Blocks. */
     boolean hasOtherWriterBefore(TopicPartition input, long position) {
         if (position <= InputProbe.getOffsets(log, input).start()
-                || (isMirrorFirst && !hasEarlierUnknownProducer(input, position))) {
+                || (isMirrorFirst
+                        && !hasEarlierUnknownProducer(input, position)
+                        && !hasRecentPlainWriter(input, position))) {
             return false;
         }
         Map<Long, Writer> writers = writersByPartition.computeIfAbsent(input, this::readWriters);
@@ -112,6 +117,15 @@ final class InputWriters {
             }
         }
         return !unknownIds.isEmpty();
+    }
+
+    /** Kafka lists no producer without idempotence, and forgets a silent one. An exactly-once mirror writes only transactions. */
+    private boolean hasRecentPlainWriter(TopicPartition input, long position) {
+        long startOffset = Math.max(InputProbe.getOffsets(log, input).start(), position - RECENT_OFFSET_COUNT);
+        long mirrorId = new ProducerIds(log, input).findProducerId(position - 1);
+        return log.streamBatches(input, startOffset)
+                .takeWhile(batch -> batch.baseOffset() < position)
+                .anyMatch(batch -> batch.kind() == BatchHeader.Kind.PLAIN && batch.producerId() != mirrorId);
     }
 
     /** Returns whether the mirror is known to have written {@code input} before {@code position} and in {@code ranges}. Blocks. */

@@ -1,11 +1,14 @@
 package dev.attest.recovery;
 
+import dev.attest.log.InputNames;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.Loss;
+import dev.attest.program.ErasureCount;
 import dev.attest.recovery.CopySource.Copy;
 import dev.attest.snapshot.SnapshotService;
 import dev.attest.snapshot.StoredContext;
 import dev.attest.snapshot.StoredErasure;
+import dev.attest.store.InputProgress;
 import dev.attest.store.SnapshotCatalog;
 import java.io.IOException;
 import java.net.URI;
@@ -17,6 +20,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** What has happened after some states, according to the command's snapshot store, or else to those that they and the workers name. */
@@ -61,6 +65,7 @@ final class RecordedStores {
             log.printLine(
                     "Without a snapshot store, only the tasks' states record their erasures. Repeat any erasure that"
                             + " was confirmed after the last commit of a recovered state");
+            states.forEach(this::checkPublishedErasures);
             return;
         }
         if (erasures == null) {
@@ -79,6 +84,37 @@ final class RecordedStores {
                         .filter(erasure -> ids.contains(erasure.changelogId()))
                         .toList(),
                 states.stream().map(state -> state.identity().partition()).toList());
+    }
+
+    /** Adds a loss if the consumer group has counted an erasure that neither {@code state} nor the control topic has. Blocks. */
+    private void checkPublishedErasures(Copy state) {
+        int task = state.identity().partition();
+        InputProgress progress = state.commit().progress();
+        List<TopicPartition> inputs = Stream.concat(
+                        log.getTopics().inputs().stream(), progress.positions().keySet().stream())
+                .distinct()
+                .map(name -> InputNames.parseName(name, task))
+                .toList();
+        long publishedCount = log
+                .waitForResult(
+                        "the offsets of the consumer group",
+                        log.getSource().getLog().fetchPublishedOffsets(inputs))
+                .values()
+                .stream()
+                .mapToLong(ErasureCount::parseMetadata)
+                .max()
+                .orElse(0);
+        if (publishedCount
+                > Math.max(
+                        ErasureCount.getCount(progress),
+                        log.getControl().getErasures().getTombstones(task).size())) {
+            log.addLoss(
+                    Loss.Kind.INCOMPLETE_STATE,
+                    task,
+                    policy.mayRepeat(),
+                    "its state precedes an erasure that nothing else records, so the erased entries return. Reseed from a"
+                            + " newer disk, or erase those subjects again afterwards");
+        }
     }
 
     /** Returns nothing if no store that can be read has that tombstone. Blocks. */

@@ -43,6 +43,7 @@ final class ExistingResultSearch {
     private final Identity actual;
     private final @Nullable ResultFormat format;
     private final ToLongFunction<TopicPartition> startOffsets;
+    private final boolean hasHeldInput;
     private final Scheduling scheduling;
     private final Request<Iterator<TopicPartition>> remainingPartitions;
     private final List<Request<Optional<String>>> searches = new ArrayList<>();
@@ -54,8 +55,10 @@ final class ExistingResultSearch {
             List<String> outputs,
             Identity actual,
             @Nullable ResultFormat format,
+            boolean hasHeldInput,
             ToLongFunction<TopicPartition> startOffsets,
             Scheduling scheduling) {
+        this.hasHeldInput = hasHeldInput;
         this.startOffsets = startOffsets;
         this.log = log;
         this.inputs = inputs;
@@ -98,7 +101,7 @@ final class ExistingResultSearch {
                     scheduling,
                     () -> log.getOffsets(output)
                             .thenCompose(range -> range.start() == range.end()
-                                    ? NOT_FOUND
+                                    ? describeEmptyPartition(output, range.end())
                                     : searchRange(output, range.start(), range.end(), DISTANCE_FACTOR))));
         }
         return searches.isEmpty();
@@ -108,6 +111,14 @@ final class ExistingResultSearch {
     @Nullable
     String getFinding() {
         return finding;
+    }
+
+    /** The group's offsets and the state flag of a stopped application expire at about the same time as its results. */
+    private CompletableFuture<Optional<String>> describeEmptyPartition(TopicPartition output, long endOffset) {
+        return endOffset == 0 || hasHeldInput
+                ? NOT_FOUND
+                : CompletableFuture.completedFuture(Optional.of("offset " + (endOffset - 1) + " of " + output
+                        + " has expired, and can have been a result of " + inputs));
     }
 
     private CompletableFuture<Optional<String>> searchRange(

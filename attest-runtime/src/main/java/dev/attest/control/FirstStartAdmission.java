@@ -140,7 +140,14 @@ final class FirstStartAdmission {
         }
         if (results == null) {
             results = new ExistingResultSearch(
-                    log, inputs, inputs.isEmpty() ? List.of() : outputs, actual, format, startOffsets, scheduling);
+                    log,
+                    inputs,
+                    inputs.isEmpty() ? List.of() : outputs,
+                    actual,
+                    format,
+                    hasHeldInput,
+                    startOffsets,
+                    scheduling);
         }
         if (!results.poll()) {
             return false;

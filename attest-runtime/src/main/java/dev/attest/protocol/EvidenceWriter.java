@@ -13,6 +13,7 @@ import dev.attest.log.InputNames;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.WriteReceipt;
+import dev.attest.program.ErasureCount;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
 import java.util.ArrayList;
@@ -130,7 +131,8 @@ public final class EvidenceWriter {
     /** Returns the consumer group's offsets for {@code commit}, which Kafka has confirmed. */
     public Map<TopicPartition, PublishedOffset> createGroupOffsets(CommitHeader commit) {
         String metadata =
-                new PublishedCommit(changelogId, generation, commit.sequence(), commit.hash()).encodeMetadata();
+                new PublishedCommit(changelogId, generation, commit.sequence(), commit.hash()).encodeMetadata()
+                        + ErasureCount.formatMetadataSuffix(commit.progress());
         Map<TopicPartition, PublishedOffset> offsets = new HashMap<>();
         commit.progress()
                 .positions()

@@ -8,6 +8,7 @@ import dev.attest.control.Erasures;
 import dev.attest.execution.ErasureTombstones;
 import dev.attest.execution.PartialErasures;
 import dev.attest.program.Erasure;
+import dev.attest.program.ErasureCount;
 import dev.attest.program.ErasureQueue;
 import dev.attest.runtime.Request;
 import dev.attest.snapshot.ErasureTails;
@@ -74,6 +75,7 @@ final class TaskErasures {
     private long handledVersion;
 
     private int inheritedCount;
+    private long erasureCount;
 
     TaskErasures(
             int partition,
@@ -96,6 +98,7 @@ final class TaskErasures {
                 ? ownUri
                 : URI.create(catalog.location().uri());
         tails = new ErasureTails(context.log(), partition, host);
+        erasureCount = ErasureCount.getCount(progress);
         Applied applied = progress.findField(FIELD);
         sealed = applied == null ? List.of() : applied.outcomes();
         committed = sealed;
@@ -234,13 +237,17 @@ final class TaskErasures {
     /** Returns {@code progress} with the fields of the next commit. It follows {@link dev.attest.program.Execution#drain}. */
     InputProgress saveField(InputProgress drained) {
         List<ErasureQueue.Outcome> staged = queue.drainOutcomes();
+        long stagedCount = staged.isEmpty()
+                ? 0
+                : staged.stream()
+                        .filter(outcome -> outcome.tombstone().isPresent() || knownTombstones.contains(outcome.id()))
+                        .count();
+        erasureCount += stagedCount;
         InputProgress progress = ErasureRewrite.saveAttribute(
-                InheritedErasureCount.saveAttribute(queue.saveField(drained), inheritedCount),
+                ErasureCount.saveAttribute(
+                        InheritedErasureCount.saveAttribute(queue.saveField(drained), inheritedCount), erasureCount),
                 store.getLastCommit(),
-                !staged.isEmpty()
-                        && staged.stream()
-                                .anyMatch(outcome ->
-                                        outcome.tombstone().isPresent() || knownTombstones.contains(outcome.id())));
+                stagedCount > 0);
         if (!staged.isEmpty() || !sealed.isEmpty()) {
             Set<UUID> stagedIds = staged.stream().map(ErasureQueue.Outcome::id).collect(Collectors.toSet());
             staged.forEach(outcome -> outcome.tombstone().ifPresent(tombstone -> unstoredIds.add(tombstone.id())));

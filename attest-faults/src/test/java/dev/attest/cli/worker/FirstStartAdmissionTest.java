@@ -182,6 +182,20 @@ class FirstStartAdmissionTest {
     }
 
     @Test
+    void outputWhoseRecordsHaveAllExpiredCausesARefusalUntilAReset() {
+        Host host = new Host("app", "input", "output");
+        appendResult("p-1").commit();
+        scheduler.runFor(100);
+        cluster.getPartition(new TopicPartition("output", LAST_PARTITION)).deleteBefore(2);
+
+        assertRefused(host, "offset 1 of output-39 has expired");
+
+        assertThat(scheduler.runUntil(cluster.connect("app").clearStateFlag()::isDone, 1_000))
+                .isTrue();
+        assertAdmitted(new Host("app", "input", "output"));
+    }
+
+    @Test
     void resultOfARecreatedInputCausesARefusalWhetherItIsEmptyOrRefilled() {
         Host host = new Host("app", "input", "output");
         appendResult("p-1").commit();

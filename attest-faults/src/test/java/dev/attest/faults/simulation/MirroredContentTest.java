@@ -19,6 +19,7 @@ import dev.attest.plan.Plan;
 import dev.attest.program.RecordId;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,9 +82,23 @@ class MirroredContentTest extends RegionTestBase {
     }
 
     @Test
-    @KnownBug("results of the second cluster")
     void recordOfAProducerWithoutAnIdGetsItsResultDespiteMirrorFirst() {
         writeBeforeTheMirrorReachesASnapshot(() -> run.target.getCluster().append(run.ledger.createPayment()));
+        assertOneResultForEachRecord();
+    }
+
+    /** The aborted records stand for a long time of mirrored ones. */
+    @Test
+    @KnownBug("results of the second cluster")
+    void muchEarlierRecordOfAProducerWithoutAnIdGetsItsResultDespiteMirrorFirst() {
+        writeBeforeTheMirrorReachesASnapshot(() -> {
+            run.target.getCluster().append(run.ledger.createPayment());
+            IntStream.range(0, 850).forEach(index -> run.mirror.abortCopy(INPUT));
+        });
+        assertOneResultForEachRecord();
+    }
+
+    private void assertOneResultForEachRecord() {
         restoreTasks();
         run.runFor(10_000);
         assertThat(run.target.readRecords(Region.OUTPUT, 0).size())

@@ -365,6 +365,8 @@ class StateContextTest {
         loseEverything();
         expireEvidence();
 
+        first.recreateTopic(Region.OUTPUT);
+
         first.startWorker();
 
         assertThat(first.region.environment.readHalts())
@@ -410,13 +412,14 @@ class StateContextTest {
     }
 
     /** Returns the losses of a recovery from a disk that precedes an erasure. */
-    private List<Loss> recoverDiskBeforeErasure() {
+    private List<Loss> recoverDiskBeforeErasure(Runnable furtherLoss) {
         first.runVersion();
         first.stopWorker();
         StateDisk olderDisk = first.machine.getDisk().copy(1);
         first.startWorker();
         eraseKey(first);
         first.loseBothTopics();
+        furtherLoss.run();
         first.machine.replaceDisk(olderDisk);
         first.startWorker();
         List<Loss> losses = first.recover();
@@ -426,16 +429,36 @@ class StateContextTest {
 
     @Test
     void recoveryFromAnOlderDiskRepeatsAStoredErasure() {
-        recoverDiskBeforeErasure();
+        recoverDiskBeforeErasure(() -> {});
 
         assertThat(first.processRecord()).isEqualTo("[1]");
     }
 
     @Test
-    @KnownBug("the erased count")
-    void recoveryFromAnOlderDiskRepeatsAnErasureWithoutAStore() {
+    void recoveryFromAnOlderDiskPrintsALostErasureWithoutAStore() {
         bucket.setSettings(process -> SnapshotSettings.DEFAULT);
-        recoverDiskBeforeErasure();
+
+        assertThat(describeLosses(recoverDiskBeforeErasure(() -> {}), Loss.Kind.INCOMPLETE_STATE))
+                .anyMatch(description -> description.contains("precedes an erasure"));
+    }
+
+    @Test
+    void recoveryFromTheDiskThatHasAnErasurePrintsNoSuchLoss() {
+        bucket.setSettings(process -> SnapshotSettings.DEFAULT);
+        first.runVersion();
+        eraseKey(first);
+        first.loseBothTopics();
+        first.startWorker();
+
+        assertThat(describeLosses(first.recover(), Loss.Kind.INCOMPLETE_STATE)).isEmpty();
+    }
+
+    @Test
+    @KnownBug("the erased count")
+    void recoveryFromAnOlderDiskRepeatsAnErasureWithoutAStoreAndAGroup() {
+        bucket.setSettings(process -> SnapshotSettings.DEFAULT);
+        recoverDiskBeforeErasure(
+                () -> first.region.getCluster().getGroupOffsets().clear());
 
         assertThat(first.processRecord()).as("the erased count").isEqualTo("[1]");
     }
