@@ -9,3 +9,17 @@ Found by an independent model tester: with 150 empty connections per second, 24 
 **Cost.** A client without credentials can use processor time for handshakes, on up to 64 threads.
 
 **Test.** `TlsPeerNetworkTest#failedHandshakesNeverPauseTheListener`.
+
+## Unknown clients used the worker's CPU time
+
+That cost was a bug of its own: in TLS 1.3 the server signs before it sees the client's key.
+
+| Option | Why not |
+| --- | --- |
+| A budget of failures for each address | Peers can share the offender's address |
+| Exempt a client that names a known fingerprint | Every server shows its own to any client |
+| **One budget, and exempt a client that names a known worker ID** | Chosen. The ID is an ALPN value, which a server of 0.4.0 ignores |
+
+**Tests.** `UnauthenticatedHandshakeTest`, `TlsPeerNetworkTest#workerConnectsWhileUnknownClientsAreRefused`.
+
+**Limits.** While the budget is used up, workers of 0.4.0 are refused too, and rely on Kafka. Whoever reads the network between workers sees an ID. Accepting a connection still costs a thread's time.

@@ -1,8 +1,8 @@
 package dev.attest.config;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.attest.faults.KnownBug;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,10 +20,17 @@ class PluginSettingsTest {
     }
 
     @Test
-    @KnownBug("Expecting code to raise a throwable")
     void misspeltKeyIsRefusedWithAPlugin() {
         settings.put("ssl.engine.factory.class", Object.class);
 
-        assertThatThrownBy(() -> AttestConfig.of(settings)).hasMessageContaining(MISSPELT_KEY);
+        assertThatThrownBy(() -> AttestConfig.of(settings)).hasMessageContainingAll(MISSPELT_KEY, AttestConfig.SECURITY_PLUGIN_KEYS);
+    }
+
+    @Test
+    void declaredKeyReachesThePlugin() {
+        settings.put("ssl.engine.factory.class", Object.class);
+        settings.put(AttestConfig.SECURITY_PLUGIN_KEYS, MISSPELT_KEY);
+
+        assertThat(AttestConfig.of(settings).getOverrides(KafkaScope.PRODUCER)).containsEntry(MISSPELT_KEY, "trust.jks");
     }
 }

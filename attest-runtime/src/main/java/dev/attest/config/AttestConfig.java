@@ -50,6 +50,7 @@ public final class AttestConfig implements KafkaConfig {
     public static final String WORKER_ZONE = "worker.zone";
     public static final String TOPICS_SHARED_WITH = "topics.shared.with";
     public static final String TRANSACTIONAL_IDS_HIDDEN = "transactional.ids.hidden";
+    public static final String SECURITY_PLUGIN_KEYS = "security.plugin.keys";
     public static final String MEMORY_BUDGET_BYTES = "memory.budget.bytes";
     public static final String WRITE_BUFFER_BYTES = "write.buffer.bytes";
     public static final String HEARTBEAT_INTERVAL_MS = "heartbeat.interval.ms";
@@ -197,6 +198,12 @@ public final class AttestConfig implements KafkaConfig {
                     LOW,
                     "Lets a library job start without the ACL Describe on all transactional IDs. Another application's transaction in an output can then halt a task after a broker's restart.")
             .define(
+                    SECURITY_PLUGIN_KEYS,
+                    LIST,
+                    "",
+                    LOW,
+                    "A security plug-in's own keys that begin with ssl, sasl or security. Other such keys count as misspelt.")
+            .define(
                     MAX_FEATURE_LEVEL,
                     INT,
                     FeatureLevel.LATEST.getNumber(),
@@ -316,7 +323,7 @@ public final class AttestConfig implements KafkaConfig {
             return new AttestConfig(copy);
         } catch (KafkaException e) {
             // A misspelt required key is reported as misspelt rather than as missing.
-            KafkaOverrides.requireKnownKeys(copy.keySet());
+            KafkaOverrides.requireKnownKeys(copy);
             throw new ConfigurationException(String.valueOf(e.getMessage()), e);
         }
     }

@@ -37,17 +37,20 @@ final class KafkaOverrides {
     private static final Pattern PLUGIN_KEY_PATTERN =
             Pattern.compile("(\\w+\\.)?((ssl|sasl)\\..*\\.class|security\\.providers)");
 
+    private static final Pattern SECURITY_KEY_PATTERN =
+            Pattern.compile("((consumer|producer|admin)\\.)?(ssl|sasl|security)", Pattern.CASE_INSENSITIVE);
+
     private final Map<KafkaScope, Map<String, Object>> settingsByScope = new EnumMap<>(KafkaScope.class);
     private final Map<String, Object> redacted = new TreeMap<>();
     private final boolean usesSasl;
 
     /** Validates {@code settings}, in which variables are already resolved. */
     KafkaOverrides(Map<String, Object> settings) {
-        requireKnownKeys(settings.keySet());
+        requireKnownKeys(settings);
         usesSasl = settings.entrySet().stream()
                 .anyMatch(entry -> entry.getKey().endsWith("security.protocol")
                         && entry.getValue().toString().toUpperCase(Locale.ROOT).contains("SASL"));
-        Set<String> pluginKeys = listPluginKeys(settings.keySet());
+        Set<String> pluginKeys = listPluginKeys(settings);
         for (KafkaScope scope : KafkaScope.values()) {
             Map<String, Object> selected = new TreeMap<>();
             new TreeMap<>(settings).forEach((key, value) -> {
@@ -73,14 +76,15 @@ final class KafkaOverrides {
     }
 
     /** Throws a {@link ConfigurationException} that names the first unknown key and the nearest valid key. */
-    static void requireKnownKeys(Set<String> keys) {
+    static void requireKnownKeys(Map<String, Object> settings) {
+        Set<String> keys = settings.keySet();
         List<String> kafkaKeys =
                 keys.stream().filter(key -> !isWorkerKey(key)).sorted().toList();
         if (kafkaKeys.isEmpty()) {
             return;
         }
         Set<String> validKeys = listValidKeys();
-        Set<String> pluginKeys = listPluginKeys(keys);
+        Set<String> pluginKeys = listPluginKeys(settings);
         for (String key : kafkaKeys) {
             if (!validKeys.contains(key) && !pluginKeys.contains(key)) {
                 if (kafkaKeys.stream().anyMatch(PEM_LINE_PATTERN.asMatchPredicate())) {
@@ -93,24 +97,35 @@ final class KafkaOverrides {
                 throw new ConfigurationException(
                         key.contains("\"") || key.contains(";")
                                 ? "A configuration key has a quote or a semicolon: end each continued line, as of sasl.jaas.config, with a backslash"
-                                : "Unknown configuration key " + prefix + "; the nearest valid key is " + nearest);
+                                : "Unknown configuration key " + prefix + "; the nearest valid key is " + nearest
+                                        + (hasPlugin(keys) ? ". If the security plug-in defines it, list it in " + AttestConfig.SECURITY_PLUGIN_KEYS : ""));
             }
         }
     }
 
-    /** With a security plug-in, returns the keys that are neither valid nor nearly so. Only the plug-in can know them. */
-    private static Set<String> listPluginKeys(Set<String> keys) {
-        if (keys.stream().noneMatch(PLUGIN_KEY_PATTERN.asMatchPredicate())) {
+    private static boolean hasPlugin(Set<String> keys) {
+        return keys.stream().anyMatch(PLUGIN_KEY_PATTERN.asMatchPredicate());
+    }
+
+    /** With a security plug-in, returns the unknown keys that are declared as its own, or resemble no valid key. */
+    private static Set<String> listPluginKeys(Map<String, Object> settings) {
+        Set<String> keys = settings.keySet();
+        if (!hasPlugin(keys)) {
             return Set.of();
         }
+        List<?> declared = (List<?>) ConfigDef.parseType(
+                AttestConfig.SECURITY_PLUGIN_KEYS, settings.getOrDefault(AttestConfig.SECURITY_PLUGIN_KEYS, ""), ConfigDef.Type.LIST);
         Set<String> validKeys = listValidKeys();
         return keys.stream()
                 .filter(key -> !isWorkerKey(key) && !key.startsWith(KafkaScope.TOPIC.getPrefix()))
                 .filter(PEM_LINE_PATTERN.asMatchPredicate().negate())
-                .filter(key -> validKeys.stream()
-                        .allMatch(
-                                validKey -> computeEditDistance(shortenKey(key), validKey) > MAX_MISSPELLING_DISTANCE))
+                .filter(key -> declared.contains(key) ? !validKeys.contains(key) : !mayBeMisspelt(key, validKeys))
                 .collect(Collectors.toSet());
+    }
+
+    private static boolean mayBeMisspelt(String key, Set<String> validKeys) {
+        return SECURITY_KEY_PATTERN.matcher(key).lookingAt()
+                || validKeys.stream().anyMatch(validKey -> computeEditDistance(shortenKey(key), validKey) <= MAX_MISSPELLING_DISTANCE);
     }
 
     private static String shortenKey(String key) {

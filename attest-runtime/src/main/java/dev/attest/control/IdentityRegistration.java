@@ -40,6 +40,7 @@ final class IdentityRegistration implements AutoCloseable {
     private final MemberRegistration membership;
     private final OlderSessionFence olderSessions;
     private final StartProposal starts;
+    private @Nullable FirstStartDelay firstStartDelay;
     private @Nullable FirstStartCheck firstStartCheck;
     private @Nullable FirstStartAdmission admission;
     private @Nullable DefinitionMigration migration;
@@ -181,6 +182,9 @@ final class IdentityRegistration implements AutoCloseable {
             return true;
         }
         if (firstStartCheck == null) {
+            if (!pollFirstStartDelay(actual)) {
+                return false;
+            }
             firstStartCheck = new FirstStartCheck(
                     log, program, actual, Set.of(), context, control, control::requestEnd, scheduling);
         }
@@ -190,6 +194,17 @@ final class IdentityRegistration implements AutoCloseable {
         }
         return result == FirstStartCheck.Result.FIRST_START
                 && (firstStartCheck.hasFoundEarlierCommits() ? starts.pollAppendsAfterLoss() : pollAdmission(actual));
+    }
+
+    /** A worker that has run, or has copies, expects a loss, which it must report at once. */
+    private boolean pollFirstStartDelay(Identity actual) {
+        if (firstStartDelay == null
+                && registered == null
+                && getTaskCount(actual) >= FirstStartDelay.MIN_TASK_COUNT
+                && context.localPartitions().get().isEmpty()) {
+            firstStartDelay = new FirstStartDelay(log, topics.getHeartbeat(), scheduling);
+        }
+        return firstStartDelay == null || registered != null || firstStartDelay.poll();
     }
 
     /** Returns true once the new application is known to repeat no results. */

@@ -36,15 +36,15 @@ public final class StatusCommand implements Callable<Integer> {
         try (StatusSource source = new StatusSource(connection.createReachableConfig());
                 HttpEndpoints endpoints = http.bindEndpoints()) {
             if (endpoints != null) {
-                StatusPage.servePage(endpoints, source::readStatus);
+                StatusPage.servePage(endpoints, source::readCheckedStatus);
                 System.out.println("Serving http://" + http.host + ":" + endpoints.getPort() + "/");
                 Thread.currentThread().join();
             }
-            printStatus(source.readStatus());
+            printStatus(source.readCheckedStatus());
             while (isWatching) {
                 Thread.sleep(WATCH_INTERVAL_MS);
                 try {
-                    printStatus(source.readStatus());
+                    printStatus(source.readCheckedStatus());
                 } catch (LogException e) {
                     ExitCodes.reportError(e);
                 }

@@ -1,5 +1,9 @@
 package dev.attest.cli.status;
 
+import org.apache.kafka.common.errors.AuthorizationException;
+import dev.attest.log.Futures;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -21,8 +25,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 
-/** Reads an application's status from Kafka, and writes nothing. */
+/** Reads an application's status from Kafka. Only {@link #readCheckedStatus} writes. */
 public final class StatusSource implements AutoCloseable {
+    private static final long PROBE_TIMEOUT_MS = 3_000;
+
     private final String applicationId;
     private final Log log;
 
@@ -89,6 +95,29 @@ public final class StatusSource implements AutoCloseable {
                         ? " has just created its topics: run the command again"
                         : " lacks the topics " + missing
                                 + ": a worker creates them when it starts. See docs/runbook.md if they were deleted");
+    }
+
+    /**
+     * Like {@link #readStatus}. If no worker has sent a heartbeat, an empty record in the heartbeat partition shows whether one could
+     * have. A user without the ACL Write gets no such check.
+     */
+    StatusView readCheckedStatus() {
+        StatusView status = readStatus();
+        if (!status.workers().isEmpty() || status.tasks().stream().noneMatch(TaskRow::hasNoLiveOwner)) {
+            return status;
+        }
+        TopicPartition heartbeats = Topics.createInternal(applicationId).getHeartbeat();
+        return log.append(heartbeats, null, null)
+                .thenApply(offset -> status)
+                .exceptionally(failure -> Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                                .anyMatch(AuthorizationException.class::isInstance)
+                        ? status
+                        : status.withHiddenHeartbeats(Futures.describeError(Futures.unwrapCause(failure))))
+                .completeOnTimeout(
+                        status.withHiddenHeartbeats(heartbeats + " has not confirmed a write within " + PROBE_TIMEOUT_MS + " ms"),
+                        PROBE_TIMEOUT_MS,
+                        TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** Polls until the application exists and its status satisfies {@code condition}. */

@@ -53,6 +53,14 @@ public record StatusView(String applicationId, UpgradeStatus upgrade, List<Worke
     }
 
     /** Returns this view with a quota as the cause of every missing heartbeat of an owner. */
+    StatusView withHiddenHeartbeats(String cause) {
+        return new StatusView(
+                applicationId,
+                upgrade,
+                workers,
+                tasks.stream().map(task -> task.hasNoLiveOwner() ? task.withHiddenHeartbeats(cause) : task).toList());
+    }
+
     StatusView withExceededQuota() {
         return new StatusView(
                 applicationId,

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One task, as status output shows it.
  *
- * @param phase the owner's phase; or UNASSIGNED, ASSIGNED (not opened yet), WORKER_DOWN or HALTED
+ * @param phase the owner's phase; or UNASSIGNED, ASSIGNED (not opened yet), WORKER_DOWN, UNKNOWN or HALTED
  * @param inputLag -1 if unknown
  * @param stall why the task does not advance, or null. Its duration is -1 if unknown
  * @param restoredPercent the share of its changelog or transfer that an owner which is not running yet has read, or -1
@@ -83,8 +83,17 @@ public record TaskRow(
         return phase.equals(WORKER_DOWN);
     }
 
+    boolean hasNoLiveOwner() {
+        return isOwnerSilent() && stall != null && stall.cause() == Stall.Cause.NO_LIVE_OWNER;
+    }
+
+    TaskRow withHiddenHeartbeats(String cause) {
+        return withStall("UNKNOWN", new Stall(
+                Stall.Cause.UNKNOWN, "the heartbeat topic accepts no write, so the task's worker can be running: " + cause, -1));
+    }
+
     TaskRow withExceededQuota() {
-        return withStall(new Stall(
+        return withStall(phase, new Stall(
                 Stall.Cause.THROTTLED,
                 "this Kafka user exceeds a producer quota, which holds back heartbeats; the task's worker can also be down",
                 -1));
@@ -94,16 +103,16 @@ public record TaskRow(
     TaskRow withPendingDefinition() {
         return stall == null || stall.cause() != Stall.Cause.NO_LIVE_OWNER
                 ? this
-                : withStall(new Stall(
+                : withStall(phase, new Stall(
                         Stall.Cause.UPGRADE_PENDING,
                         "no running worker has the agreed definition; 'attest upgrade' shows what the change waits for",
                         -1));
     }
 
-    private TaskRow withStall(Stall newStall) {
+    private TaskRow withStall(String newPhase, Stall newStall) {
         return new TaskRow(
                 partition,
-                phase,
+                newPhase,
                 worker,
                 verdict,
                 inputLag,

@@ -2,7 +2,6 @@ package dev.attest.faults.library;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.log.MetadataBarrier;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The heartbeat topic accepts no write. A size limit stands in for a partition that cannot replicate, which needs more brokers. */
 class StatusWithoutHeartbeatsIT {
     @Test
-    @KnownBug("the status of a committing worker")
     void workerThatCommitsIsNotShownAsDown(@TempDir Path directory) {
         try (LocalCluster cluster = MigratingApplication.startCluster(directory);
                 var application = new MigratingApplication(cluster, directory, "app", "app", 1)) {
@@ -36,7 +34,7 @@ class StatusWithoutHeartbeatsIT {
             application.sendPayment(null, "m", "b", 1);
 
             assertThat(application.readResults(2)).hasSize(2);
-            assertThat(status).as("the status of a committing worker").doesNotContain("WORKER_DOWN", "NO_LIVE_OWNER");
+            assertThat(status).as("the status of a committing worker").contains("accepts no write").doesNotContain("WORKER_DOWN", "NO_LIVE_OWNER");
         }
     }
 }

@@ -1,8 +1,9 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.control.ControlReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.Route;
 import java.util.HashSet;
 import java.util.Set;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.Test;
 
 /** All workers of a new application start together, while the brokers answer no lookup of its changelog. */
 class FirstStartLookupTest extends LoadedFleetTestBase {
+    private static final int MANY_TASK_COUNT = 128;
+
     private record Lookup(Machine machine, TopicPartition partition) {}
 
     private final Set<Lookup> lookups = new HashSet<>();
@@ -34,11 +37,28 @@ class FirstStartLookupTest extends LoadedFleetTestBase {
     }
 
     @Test
-    @KnownBug("lookups of all workers")
     void lookupsDoNotGrowWithWorkersTimesTasks() {
-        startWorkers(6, 1, TASK_COUNT, 3_000);
+        startWorkers(6, 1, MANY_TASK_COUNT, 3_000);
 
         assertThat(lookups).isNotEmpty();
-        assertThat(lookups.size()).as("lookups of all workers").isLessThanOrEqualTo(2 * TASK_COUNT);
+        assertThat(lookups.size()).as("lookups of all workers").isLessThanOrEqualTo(2 * MANY_TASK_COUNT);
+    }
+
+    @Test
+    void otherWorkersStartTheApplicationIfTheFirstOneStops() {
+        startWorkers(3, 0, MANY_TASK_COUNT, 3_000);
+        Machine first = lookups.iterator().next().machine();
+        first.setEnabled(false);
+        first.crash(false);
+        fleet.listProcesses().forEach(process -> process.getConnection().setRoutesDown(route -> false));
+
+        runFor(2_500);
+
+        assertThat(ControlReader.readToEnd(
+                                environment.cluster().connect(),
+                                environment.getTopics().getControl(),
+                                new BlockingScheduling(scheduler, () -> scheduler.runFor(5)))
+                        .getIdentities())
+                .isNotEmpty();
     }
 }

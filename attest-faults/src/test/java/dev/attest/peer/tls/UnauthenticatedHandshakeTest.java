@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.attest.config.PeerSettings;
 import dev.attest.control.PeerEndpoint;
 import dev.attest.control.WorkerId;
-import dev.attest.faults.KnownBug;
 import dev.attest.peer.PeerDirectory;
 import dev.attest.peer.PeerNetwork;
 import java.net.Socket;
@@ -33,7 +32,6 @@ class UnauthenticatedHandshakeTest {
     };
 
     @Test
-    @KnownBug("signed handshakes")
     void serverSignsFewHandshakesForAnUnknownKey() throws Exception {
         try (PeerNetwork server = TlsPeerNetwork.open(new PeerSettings("", 0, "", 0, List.of("127.0.0.1:9092")))) {
             PeerEndpoint endpoint = server.start(EMPTY_DIRECTORY).join();

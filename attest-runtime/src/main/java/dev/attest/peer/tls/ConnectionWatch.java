@@ -65,7 +65,7 @@ final class ConnectionWatch implements PeerWatch {
 
     private void watchServer(PeerContext context, PeerEndpoint server) {
         try (Socket socket = createSocket(READ_TIMEOUT_MS)) {
-            PeerConnection connection = PeerConnection.connectToServer(context.tls(), socket, server);
+            PeerConnection connection = context.connectToServer(socket, server);
             connection.writeFrame(Frame.WATCH, request);
             for (Frame ping; (ping = connection.readFrame(Integer.BYTES)) != null; ) {
                 lastPingMs = Clock.SYSTEM.getMonotonicMs();
@@ -105,7 +105,7 @@ final class ConnectionWatch implements PeerWatch {
 
     private boolean hasOtherKey(PeerContext context, PeerEndpoint server) {
         try (Socket socket = createSocket(READ_TIMEOUT_MS)) {
-            PeerConnection.connectToServer(context.tls(), socket, server);
+            context.connectToServer(socket, server);
             return false;
         } catch (IOException e) {
             return e.getCause() instanceof CertificateException;

@@ -148,7 +148,7 @@ final class PeerClient implements AutoCloseable {
             }
             Socket created = new Socket(Proxy.NO_PROXY);
             setSocket(created);
-            return exchangeFrames(PeerConnection.connectToServer(context.tls(), created, server));
+            return exchangeFrames(context.connectToServer(created, server));
         }
 
         private Frame exchangeFrames(PeerConnection connection) throws IOException {

@@ -1,5 +1,8 @@
 package dev.attest.peer.tls;
 
+import dev.attest.control.WorkerId;
+import javax.net.ssl.SSLParameters;
+import java.io.InputStream;
 import dev.attest.control.PeerEndpoint;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -24,12 +27,9 @@ final class PeerConnection {
     private final DataOutputStream output;
     private final String fingerprint;
 
-    private PeerConnection(SSLContext context, Socket socket, boolean isClient) throws IOException {
+    private PeerConnection(Socket socket, SSLSocket secure) throws IOException {
         this.socket = socket;
         socket.setTcpNoDelay(true);
-        SSLSocket secure = (SSLSocket) context.getSocketFactory()
-                .createSocket(socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
-        secure.setUseClientMode(isClient);
         secure.setEnabledProtocols(new String[] {PROTOCOL});
         secure.setNeedClientAuth(true);
         secure.startHandshake();
@@ -39,13 +39,29 @@ final class PeerConnection {
     }
 
     static PeerConnection acceptClient(SSLContext context, Socket socket) throws IOException {
-        return new PeerConnection(context, socket, false);
+        return acceptClient(context, socket, InputStream.nullInputStream());
     }
 
-    /** Connects {@code socket}, and checks the server's key before any frame is sent. */
+    /** {@code consumed} has the bytes that were already read from {@code socket}. */
+    static PeerConnection acceptClient(SSLContext context, Socket socket, InputStream consumed) throws IOException {
+        return new PeerConnection(socket, (SSLSocket) context.getSocketFactory().createSocket(socket, consumed, true));
+    }
+
     static PeerConnection connectToServer(SSLContext context, Socket socket, PeerEndpoint server) throws IOException {
+        return connectToServer(context, null, socket, server);
+    }
+
+    /** Connects {@code socket}, names {@code client} for the {@link HandshakeGate}, and checks the server's key before any frame is sent. */
+    static PeerConnection connectToServer(SSLContext context, @Nullable WorkerId client, Socket socket, PeerEndpoint server) throws IOException {
         connectSocket(socket, server);
-        PeerConnection connection = new PeerConnection(context, socket, true);
+        SSLSocket secure = (SSLSocket) context.getSocketFactory()
+                .createSocket(socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
+        if (client != null) {
+            SSLParameters parameters = secure.getSSLParameters();
+            parameters.setApplicationProtocols(new String[] {HandshakeGate.formatProtocolName(client)});
+            secure.setSSLParameters(parameters);
+        }
+        PeerConnection connection = new PeerConnection(socket, secure);
         if (!connection.fingerprint.equals(server.fingerprint())) {
             throw new SSLException(new CertificateException("another worker answers at " + server.formatAddress()));
         }

@@ -31,6 +31,7 @@ final class PeerServer {
     private static final long FAILURE_DELAY_MS = 20;
 
     private final PeerContext context;
+    private final HandshakeGate gate;
     private final Map<Integer, PeerHandler> handlers;
     private final LongSupplier isolationSource;
     private final SocketSet handshakes = new SocketSet(MAX_HANDSHAKE_COUNT);
@@ -42,6 +43,7 @@ final class PeerServer {
         this.isolationSource = isolationSource;
         this.context = context;
         this.handlers = handlers;
+        gate = new HandshakeGate(context);
     }
 
     /** Runs until {@code listener} is closed, and then closes all connections. */
@@ -88,7 +90,7 @@ final class PeerServer {
     private PeerConnection authenticateClient(Socket socket) throws IOException {
         Future<?> timeout = closeAfter(socket, PeerConnection.HANDSHAKE_TIMEOUT_MS);
         try {
-            return PeerConnection.acceptClient(context.tls(), socket);
+            return gate.acceptClient(socket);
         } finally {
             timeout.cancel(false);
             handshakes.remove(socket);

@@ -115,6 +115,19 @@ class TlsPeerNetworkTest {
     }
 
     @Test
+    void workerConnectsWhileUnknownClientsAreRefused() throws Exception {
+        var stranger = new PeerKey().createContext(fingerprint -> false);
+        WAIT.untilAsserted(() -> {
+            try (Socket socket = new Socket()) {
+                assertThatThrownBy(() -> PeerConnection.connectToServer(stranger, socket, server.endpoint()))
+                        .hasMessageNotContaining("no worker has published this key");
+            }
+        });
+
+        assertThat(sendQuery().join()).isEqualTo(PAYLOAD);
+    }
+
+    @Test
     void idleConnectionThatTheNetworkMayHaveDroppedIsNotReused() throws Exception {
         PeerKey key = new PeerKey();
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
