@@ -14,4 +14,4 @@
 
 **Tests.** `MissingEvidenceTest.noEntryExpiresEarlyAfterAFastFirstTimestamp` and `slowWorkerFollowsLiveInputFromTheFirstRecordOn`. The former replaces a test that forbade one step of 40 minutes, which the payments rules permit under right clocks too. `fastFirstTimestampExpiresNoImportedId` needed no fix: an import gives the task its first time.
 
-**Cost.** If the workers are over an hour slow from the first start on, and the task has begun with a backlog of over an hour, it waits as `CLOCK_DISAGREEMENT` one window later.
+**Cost.** If the workers are over an hour slow from the first start on, and the task has begun with a backlog of over an hour, it waits as `CLOCK_DISAGREEMENT` one window later. In the simulation, event time can run 30 times as fast as the clocks under slow workers, so its operator now corrects their clocks at this stall too.

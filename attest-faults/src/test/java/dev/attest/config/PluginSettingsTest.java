@@ -23,7 +23,8 @@ class PluginSettingsTest {
     void misspeltKeyIsRefusedWithAPlugin() {
         settings.put("ssl.engine.factory.class", Object.class);
 
-        assertThatThrownBy(() -> AttestConfig.of(settings)).hasMessageContainingAll(MISSPELT_KEY, AttestConfig.SECURITY_PLUGIN_KEYS);
+        assertThatThrownBy(() -> AttestConfig.of(settings))
+                .hasMessageContainingAll(MISSPELT_KEY, AttestConfig.SECURITY_PLUGIN_KEYS);
     }
 
     @Test
@@ -31,6 +32,7 @@ class PluginSettingsTest {
         settings.put("ssl.engine.factory.class", Object.class);
         settings.put(AttestConfig.SECURITY_PLUGIN_KEYS, MISSPELT_KEY);
 
-        assertThat(AttestConfig.of(settings).getOverrides(KafkaScope.PRODUCER)).containsEntry(MISSPELT_KEY, "trust.jks");
+        assertThat(AttestConfig.of(settings).getOverrides(KafkaScope.PRODUCER))
+                .containsEntry(MISSPELT_KEY, "trust.jks");
     }
 }

@@ -98,7 +98,10 @@ final class KafkaOverrides {
                         key.contains("\"") || key.contains(";")
                                 ? "A configuration key has a quote or a semicolon: end each continued line, as of sasl.jaas.config, with a backslash"
                                 : "Unknown configuration key " + prefix + "; the nearest valid key is " + nearest
-                                        + (hasPlugin(keys) ? ". If the security plug-in defines it, list it in " + AttestConfig.SECURITY_PLUGIN_KEYS : ""));
+                                        + (hasPlugin(keys)
+                                                ? ". If the security plug-in defines it, list it in "
+                                                        + AttestConfig.SECURITY_PLUGIN_KEYS
+                                                : ""));
             }
         }
     }
@@ -114,7 +117,9 @@ final class KafkaOverrides {
             return Set.of();
         }
         List<?> declared = (List<?>) ConfigDef.parseType(
-                AttestConfig.SECURITY_PLUGIN_KEYS, settings.getOrDefault(AttestConfig.SECURITY_PLUGIN_KEYS, ""), ConfigDef.Type.LIST);
+                AttestConfig.SECURITY_PLUGIN_KEYS,
+                settings.getOrDefault(AttestConfig.SECURITY_PLUGIN_KEYS, ""),
+                ConfigDef.Type.LIST);
         Set<String> validKeys = listValidKeys();
         return keys.stream()
                 .filter(key -> !isWorkerKey(key) && !key.startsWith(KafkaScope.TOPIC.getPrefix()))
@@ -125,7 +130,9 @@ final class KafkaOverrides {
 
     private static boolean mayBeMisspelt(String key, Set<String> validKeys) {
         return SECURITY_KEY_PATTERN.matcher(key).lookingAt()
-                || validKeys.stream().anyMatch(validKey -> computeEditDistance(shortenKey(key), validKey) <= MAX_MISSPELLING_DISTANCE);
+                || validKeys.stream()
+                        .anyMatch(
+                                validKey -> computeEditDistance(shortenKey(key), validKey) <= MAX_MISSPELLING_DISTANCE);
     }
 
     private static String shortenKey(String key) {

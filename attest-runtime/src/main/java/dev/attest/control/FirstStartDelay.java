@@ -26,7 +26,8 @@ final class FirstStartDelay {
         this.scheduling = scheduling;
         startMs = scheduling.getNowMs();
         rank = scheduling.watch(log.appendRecord(heartbeats, /* timestampMs= */ -1, null, null)
-                .thenCompose(own -> log.findOffsetForTime(heartbeats, Math.max(0, own.appendTimeMs() - RANKING_PERIOD_MS))
+                .thenCompose(own -> log.findOffsetForTime(
+                                heartbeats, Math.max(0, own.appendTimeMs() - RANKING_PERIOD_MS))
                         .thenApply(first -> Math.max(0, own.offset() - first.orElse(own.offset()))))
                 .exceptionally(failure -> 0L));
     }

@@ -1,12 +1,9 @@
 package dev.attest.cli.status;
 
-import org.apache.kafka.common.errors.AuthorizationException;
-import dev.attest.log.Futures;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.log.Futures;
 import dev.attest.log.Log;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
@@ -21,9 +18,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 
 /** Reads an application's status from Kafka. Only {@link #readCheckedStatus} writes. */
 public final class StatusSource implements AutoCloseable {
@@ -114,7 +114,8 @@ public final class StatusSource implements AutoCloseable {
                         ? status
                         : status.withHiddenHeartbeats(Futures.describeError(Futures.unwrapCause(failure))))
                 .completeOnTimeout(
-                        status.withHiddenHeartbeats(heartbeats + " has not confirmed a write within " + PROBE_TIMEOUT_MS + " ms"),
+                        status.withHiddenHeartbeats(
+                                heartbeats + " has not confirmed a write within " + PROBE_TIMEOUT_MS + " ms"),
                         PROBE_TIMEOUT_MS,
                         TimeUnit.MILLISECONDS)
                 .join();

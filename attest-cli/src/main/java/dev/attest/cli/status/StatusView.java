@@ -58,7 +58,9 @@ public record StatusView(String applicationId, UpgradeStatus upgrade, List<Worke
                 applicationId,
                 upgrade,
                 workers,
-                tasks.stream().map(task -> task.hasNoLiveOwner() ? task.withHiddenHeartbeats(cause) : task).toList());
+                tasks.stream()
+                        .map(task -> task.hasNoLiveOwner() ? task.withHiddenHeartbeats(cause) : task)
+                        .toList());
     }
 
     StatusView withExceededQuota() {

@@ -88,25 +88,33 @@ public record TaskRow(
     }
 
     TaskRow withHiddenHeartbeats(String cause) {
-        return withStall("UNKNOWN", new Stall(
-                Stall.Cause.UNKNOWN, "the heartbeat topic accepts no write, so the task's worker can be running: " + cause, -1));
+        return withStall(
+                "UNKNOWN",
+                new Stall(
+                        Stall.Cause.UNKNOWN,
+                        "the heartbeat topic accepts no write, so the task's worker can be running: " + cause,
+                        -1));
     }
 
     TaskRow withExceededQuota() {
-        return withStall(phase, new Stall(
-                Stall.Cause.THROTTLED,
-                "this Kafka user exceeds a producer quota, which holds back heartbeats; the task's worker can also be down",
-                -1));
+        return withStall(
+                phase,
+                new Stall(
+                        Stall.Cause.THROTTLED,
+                        "this Kafka user exceeds a producer quota, which holds back heartbeats; the task's worker can also be down",
+                        -1));
     }
 
     /** Requires that every live worker awaits the agreement on its definition, which then explains a missing owner. */
     TaskRow withPendingDefinition() {
         return stall == null || stall.cause() != Stall.Cause.NO_LIVE_OWNER
                 ? this
-                : withStall(phase, new Stall(
-                        Stall.Cause.UPGRADE_PENDING,
-                        "no running worker has the agreed definition; 'attest upgrade' shows what the change waits for",
-                        -1));
+                : withStall(
+                        phase,
+                        new Stall(
+                                Stall.Cause.UPGRADE_PENDING,
+                                "no running worker has the agreed definition; 'attest upgrade' shows what the change waits for",
+                                -1));
     }
 
     private TaskRow withStall(String newPhase, Stall newStall) {

@@ -3,11 +3,12 @@ package dev.attest.faults.simulation;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.runtime.Stall;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.InputProgress;
 import java.time.Duration;
 
 /**
  * Corrects slow workers' clocks as an operator does after {@link Stall.Cause#CLOCK_DISAGREEMENT}, but only if a gap in
- * the task's input justifies that stall.
+ * the task's input, or its advance since a first timestamp beyond the workers' clock, justifies that stall.
  */
 record ClockCorrection(Environment environment, Fleet fleet, History history, InputProducer producer) {
     private static final long MAX_GAP_MS = Duration.ofHours(1).toMillis();
@@ -35,13 +36,15 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
         }
     }
 
-    /** Returns whether an input's next record is over {@link #MAX_GAP_MS} ahead of stream time. A backlog is no gap. */
+    /** Returns whether an input's next record is over {@link #MAX_GAP_MS} ahead of stream time, or of the first timestamp if the task has a {@code clock-lead}. A backlog is no gap. */
     private boolean hasInputGap(int partition) {
         CommitPoint lastCommit = history.getLastCommit(partition);
         if (lastCommit == null) {
             return false;
         }
-        long limitMs = lastCommit.header().progress().streamTimeMs() + MAX_GAP_MS;
+        InputProgress progress = lastCommit.header().progress();
+        String lead = progress.attributes().get("clock-lead");
+        long limitMs = (lead == null ? progress.streamTimeMs() : Long.parseLong(lead.split(";", -1)[0])) + MAX_GAP_MS;
         return producer.getLastEventTimeMs() > limitMs
                 && history.listInputPartitions(partition).stream()
                         .flatMap(input -> environment

@@ -1,9 +1,9 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.runtime.BlockingScheduling;
-import dev.attest.control.ControlReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlReader;
+import dev.attest.runtime.BlockingScheduling;
 import dev.attest.testkit.simulation.Route;
 import java.util.HashSet;
 import java.util.Set;

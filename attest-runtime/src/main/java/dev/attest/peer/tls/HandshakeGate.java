@@ -62,13 +62,17 @@ final class HandshakeGate {
             throw new ProtocolException("the client has sent no TLS handshake");
         }
         byte[] body = socket.getInputStream().readNBytes(ByteBuffer.wrap(header).getChar(RECORD_HEADER_BYTES - 2));
-        return ByteBuffer.allocate(header.length + body.length).put(header).put(body).array();
+        return ByteBuffer.allocate(header.length + body.length)
+                .put(header)
+                .put(body)
+                .array();
     }
 
     private static boolean namesKnownWorker(byte[] hello, PeerDirectory directory) {
         Matcher name = PROTOCOL_NAME.matcher(new String(hello, StandardCharsets.ISO_8859_1));
         return name.find()
-                && directory.findEndpoint(new WorkerId(UUID.fromString(name.group(1)), UUID.fromString(name.group(2)))) != null;
+                && directory.findEndpoint(new WorkerId(UUID.fromString(name.group(1)), UUID.fromString(name.group(2))))
+                        != null;
     }
 
     private synchronized boolean hasBudget() {

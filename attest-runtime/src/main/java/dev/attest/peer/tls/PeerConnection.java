@@ -1,18 +1,18 @@
 package dev.attest.peer.tls;
 
-import dev.attest.control.WorkerId;
-import javax.net.ssl.SSLParameters;
-import java.io.InputStream;
 import dev.attest.control.PeerEndpoint;
+import dev.attest.control.WorkerId;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,8 @@ final class PeerConnection {
     }
 
     /** Connects {@code socket}, names {@code client} for the {@link HandshakeGate}, and checks the server's key before any frame is sent. */
-    static PeerConnection connectToServer(SSLContext context, @Nullable WorkerId client, Socket socket, PeerEndpoint server) throws IOException {
+    static PeerConnection connectToServer(
+            SSLContext context, @Nullable WorkerId client, Socket socket, PeerEndpoint server) throws IOException {
         connectSocket(socket, server);
         SSLSocket secure = (SSLSocket) context.getSocketFactory()
                 .createSocket(socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);

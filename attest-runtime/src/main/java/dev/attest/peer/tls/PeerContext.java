@@ -1,9 +1,9 @@
 package dev.attest.peer.tls;
 
 import dev.attest.control.PeerEndpoint;
-import java.net.Socket;
-import java.io.IOException;
 import dev.attest.peer.PeerDirectory;
+import java.io.IOException;
+import java.net.Socket;
 import javax.net.ssl.SSLContext;
 
 /** What the parts of a started network share. */

@@ -90,7 +90,10 @@ public final class TlsPeerNetwork implements PeerNetwork {
     private PeerEndpoint startServer(PeerDirectory directory) throws IOException, GeneralSecurityException {
         PeerKey key = new PeerKey();
         PeerContext context = new PeerContext(
-                key.createContext(fingerprint -> directory.findWorker(fingerprint) != null), key.getFingerprint(), directory, threads);
+                key.createContext(fingerprint -> directory.findWorker(fingerprint) != null),
+                key.getFingerprint(),
+                directory,
+                threads);
         port.bindListener();
         PeerEndpoint endpoint = port.createEndpoint(key.getFingerprint());
         threads.execute(() ->

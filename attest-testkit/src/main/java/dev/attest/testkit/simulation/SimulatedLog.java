@@ -116,11 +116,18 @@ public final class SimulatedLog implements Log {
     public CompletableFuture<AppendResult> appendRecord(
             TopicPartition partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {
         // The heartbeat topic has LogAppendTime.
-        boolean isHeartbeatTopic = partition.topic().endsWith(Topics.createInternal("").getHeartbeat().topic());
+        boolean isHeartbeatTopic = partition
+                .topic()
+                .endsWith(Topics.createInternal("").getHeartbeat().topic());
         return enqueueAppend(
                         partition,
                         ProducerRecords.createRecord(
-                                partition.topic(), partition.partition(), isHeartbeatTopic ? cluster.getLeaderTimeMs(partition) : timestampMs, key, value, List.of()))
+                                partition.topic(),
+                                partition.partition(),
+                                isHeartbeatTopic ? cluster.getLeaderTimeMs(partition) : timestampMs,
+                                key,
+                                value,
+                                List.of()))
                 .thenApply(offset -> new AppendResult(offset, cluster.getLeaderTimeMs(partition)));
     }
 
