@@ -1,5 +1,6 @@
 package dev.attest;
 
+import java.util.List;
 import dev.attest.api.Application;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
@@ -64,17 +65,16 @@ public final class Attest {
             Application application, AttestConfig config, @Nullable ResultFormat resultFormat) {
         ApplicationProgram program = new ApplicationProgram(application, config.getApplicationId());
         try (SnapshotService snapshots = new SnapshotService(config.getSnapshotSettings())) {
-            WorkerAdmission admission = new WorkerAdmission(
-                    config.getWorkerSettings(),
-                    program,
-                    new FirstStartOptions(config.getSharingApplicationIds(), resultFormat),
-                    snapshots,
-                    Clock.SYSTEM);
-            return Preflight.checkCluster(
-                    config,
-                    program.getTopics(),
-                    (log, description, absentTopics) ->
-                            admission.findProblems(log, description, absentTopics, new BlockingScheduling()));
+            FirstStartOptions firstStart = new FirstStartOptions(config.getSharingApplicationIds(), resultFormat);
+            WorkerAdmission admission = new WorkerAdmission(config.getWorkerSettings(), program, firstStart, snapshots, Clock.SYSTEM);
+            return Preflight.checkCluster(config, program.getTopics(), (log, description, absentTopics) -> {
+                try {
+                    TransactionalIdAccess.requireAccess(log, program, config, firstStart);
+                } catch (ConfigurationException e) {
+                    return List.of(String.valueOf(e.getMessage()));
+                }
+                return admission.findProblems(log, description, absentTopics, new BlockingScheduling());
+            });
         }
     }
 

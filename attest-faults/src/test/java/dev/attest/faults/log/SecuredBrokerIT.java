@@ -184,6 +184,10 @@ class SecuredBrokerIT {
                     AttestConfig.STATE_DIR, directory.resolve("hidden").toString());
             assertThatThrownBy(() -> Attest.start(application, AttestConfig.of(fixture.settings)))
                     .hasMessageContaining("Describe on all transactional IDs");
+            assertThat(Attest.checkCluster(application, AttestConfig.of(fixture.settings)).problems())
+                    .singleElement()
+                    .asString()
+                    .contains("Describe on all transactional IDs");
 
             fixture.settings.put(AttestConfig.TRANSACTIONAL_IDS_HIDDEN, "true");
             Attest.start(application, AttestConfig.of(fixture.settings)).close();
