@@ -28,3 +28,5 @@
 **Tests.** `StaleBrokerIT` runs the real clients against a virtual cluster whose metadata is all stale; the simulation replaces those clients, so it cannot show this. Also `ResponseHandlerTest` and `SourceRotationTest`.
 
 **Cost.** A confirmed lookup has one more round trip, and a small request to each replica, which concurrent lookups share. An idle cursor sends these once per refresh of its metadata. A command fails after 30 s if too few replicas of a partition answer. An outage of ten minutes opens about 14 more connections for each client.
+
+**In the simulation.** `StaleMetadataTest` adds a broker that answers from a view of up to 15 s ago: topic descriptions, the group's offsets, the offset lookups that no replica confirms, and fetches at its former end. It is no ordinary fault of the campaigns, because one more of those would change every seed's scenario.

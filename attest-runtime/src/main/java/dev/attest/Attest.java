@@ -1,6 +1,5 @@
 package dev.attest;
 
-import java.util.List;
 import dev.attest.api.Application;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
@@ -15,6 +14,7 @@ import dev.attest.runtime.Clock;
 import dev.attest.snapshot.SnapshotService;
 import dev.attest.task.WorkerListener;
 import dev.attest.worker.WorkerAdmission;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Starts workers. Run any number of them with the same {@code application.id}; they share its tasks. */
@@ -66,7 +66,8 @@ public final class Attest {
         ApplicationProgram program = new ApplicationProgram(application, config.getApplicationId());
         try (SnapshotService snapshots = new SnapshotService(config.getSnapshotSettings())) {
             FirstStartOptions firstStart = new FirstStartOptions(config.getSharingApplicationIds(), resultFormat);
-            WorkerAdmission admission = new WorkerAdmission(config.getWorkerSettings(), program, firstStart, snapshots, Clock.SYSTEM);
+            WorkerAdmission admission =
+                    new WorkerAdmission(config.getWorkerSettings(), program, firstStart, snapshots, Clock.SYSTEM);
             return Preflight.checkCluster(config, program.getTopics(), (log, description, absentTopics) -> {
                 try {
                     TransactionalIdAccess.requireAccess(log, program, config, firstStart);

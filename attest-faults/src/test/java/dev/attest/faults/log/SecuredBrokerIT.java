@@ -184,7 +184,8 @@ class SecuredBrokerIT {
                     AttestConfig.STATE_DIR, directory.resolve("hidden").toString());
             assertThatThrownBy(() -> Attest.start(application, AttestConfig.of(fixture.settings)))
                     .hasMessageContaining("Describe on all transactional IDs");
-            assertThat(Attest.checkCluster(application, AttestConfig.of(fixture.settings)).problems())
+            assertThat(Attest.checkCluster(application, AttestConfig.of(fixture.settings))
+                            .problems())
                     .singleElement()
                     .asString()
                     .contains("Describe on all transactional IDs");
