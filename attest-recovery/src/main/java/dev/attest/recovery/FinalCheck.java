@@ -21,8 +21,10 @@ final class FinalCheck {
 
     /** Precedes the commit of a move, after which the results name other offsets than the positions. */
     static void checkMove(DamagedLog log, int task, CommitHeader last, PositionPlan plan, ResultPolicy policy) {
+        ResultCoverage coverage = new ResultCoverage(log, task, policy, AcceptedLosses.findLosses(log, task));
+        coverage.checkSkippedInput(plan);
         if (plan.needsComparison() && findMoveCheck(log, task, last).isEmpty()) {
-            new ResultCoverage(log, task, policy, AcceptedLosses.findLosses(log, task)).checkHistory(plan);
+            coverage.checkHistory(plan);
         }
     }
 
@@ -32,19 +34,22 @@ final class FinalCheck {
         if (plan.hasDiverged()) {
             StateCoverage.addLosses(log, task, last, policy);
         }
+        ResultCoverage coverage = new ResultCoverage(log, task, policy, AcceptedLosses.findLosses(log, task));
+        if (!plan.isRewound() && log.getRecovery(task).rewind().isEmpty()) {
+            coverage.checkAudit();
+        }
         Optional<LossLedger.MoveCheck> move = findMoveCheck(log, task, last);
         if (policy.isMatchConfirmed()
                 || move.filter(LossLedger.MoveCheck::isMatchConfirmed).isPresent()) {
             return;
         }
-        ResultCoverage coverage = new ResultCoverage(log, task, policy, AcceptedLosses.findLosses(log, task));
         for (TaskResults results : listResults(log, task, plan)) {
             if (plan.needsComparison()
                     && move.filter(LossLedger.MoveCheck::maySkip).isEmpty()) {
                 coverage.checkMissingTail(results, plan.getProgress());
             }
             if (move.filter(LossLedger.MoveCheck::mayRepeat).isEmpty()) {
-                coverage.checkRepeatedTail(results, plan.getProgress());
+                coverage.checkRepeatedTail(results, plan.getProgress(), /* comparesTimestamps= */ false);
             }
         }
     }

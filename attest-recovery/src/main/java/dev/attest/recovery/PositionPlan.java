@@ -267,7 +267,7 @@ final class PositionPlan {
     }
 
     /** Returns what the task loses with records of {@code input} that it has not read. */
-    private Loss.Kind selectUnreadKind(TopicPartition input) {
+    Loss.Kind selectUnreadKind(TopicPartition input) {
         TaskImports imports = TaskImports.findImports(log, partition, progress);
         return imports != null && imports.partition().equals(input)
                 ? Loss.Kind.MISSING_IMPORTS

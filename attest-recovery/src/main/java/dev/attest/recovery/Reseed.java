@@ -222,9 +222,12 @@ public final class Reseed {
                 && !SetAside.isReplaceable(log, partition);
     }
 
-    /** A command that ended between its commit and its note can have left a disk that the log no longer continues. */
+    /** A command that ended between its commit and its note can have left a disk that the log no longer continues, and foreign records before that commit. */
     private static void completeInterruptedReseed(DamagedLog log, int partition) {
-        CommitHeader last = Repin.needsReseed(log, partition) ? log.findFinalCommit(partition) : null;
+        CommitHeader last = log.hasNote(partition, HaltNote.RESEEDED)
+                        || log.getRecovery(partition).reseedStart().isEmpty()
+                ? null
+                : log.findFinalCommit(partition);
         if (last != null && log.getRecovery(partition).reseedStart().equals(Optional.of(last.rebuildStart()))) {
             log.addStep(
                     "complete the interrupted reseed of task " + partition,
@@ -355,7 +358,7 @@ public final class Reseed {
                                                         .equals(last.progress().positions())
                                         ? Set.of()
                                         : Set.of(HaltNote.MOVED));
-                        if (Repin.needsReseed(log, partition)) {
+                        if (store != null) {
                             log.updateRecovery(
                                     partition,
                                     state -> state.withReseedStart(

@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import dev.attest.audit.LostResults;
+import dev.attest.control.HaltCause;
 import dev.attest.control.InputRange;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.OutputPartitionCounts;
@@ -8,6 +10,8 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Pairs a task's input with its results, for the {@link FinalCheck}. A task writes one result for each record, in order. So
@@ -15,6 +19,50 @@ import java.util.function.Predicate;
  * if the input shows that it has no record. Evidence that is absent or not comparable is a loss.
  */
 record ResultCoverage(DamagedLog log, int task, ResultPolicy policy, AcceptedLosses accepted) {
+    /** Checks that {@code plan} moves no position past a record, or past offsets that Kafka has deleted. */
+    void checkSkippedInput(PositionPlan plan) {
+        InputProgress state = plan.getInitialProgress();
+        state.positions().forEach((name, position) -> {
+            if (position.offset() < 0 || FormerPositions.isFormer(position)) {
+                return;
+            }
+            InputRange range = InputRange.fromName(
+                    name, task, position.offset(), FormerPositions.getOffset(plan.getProgress(), name));
+            TopicPartition input = new TopicPartition(range.topic(), range.partition());
+            Loss.Kind kind =
+                    range.startOffset() < range.endOffset() ? plan.selectUnreadKind(input) : Loss.Kind.MISSING_RESULTS;
+            addLoss(
+                    kind,
+                    Stream.of(range)
+                            .flatMap(skipped -> accepted.listUncoveredRanges(kind, skipped).stream())
+                            .flatMap(part -> accepted.listUncoveredRanges(Loss.Kind.MISSING_RESULTS, part).stream())
+                            .filter(part -> part.startOffset()
+                                            < InputProbe.getOffsets(log, input).start()
+                                    || SummaryReader.hasRecords(log, input, part.startOffset(), part.endOffset()))
+                            .toList(),
+                    policy.maySkip(),
+                    "it would continue after that input without processing it. Pass --skip-results to accept that");
+        });
+    }
+
+    /** Checks the audit's findings, for a plan that writes no result again. */
+    void checkAudit() {
+        for (LostResults loss : log.findLostResults(task)) {
+            List<InputRange> inputs = loss.listInputRanges(task);
+            String description = loss.output() + " can have lost results. Pass --skip-results to continue without them";
+            if (inputs.isEmpty() && !accepted.coversAllInput(Loss.Kind.MISSING_RESULTS)) {
+                log.addLoss(Loss.Kind.MISSING_RESULTS, task, policy.maySkip(), description);
+            }
+            addLoss(
+                    Loss.Kind.MISSING_RESULTS,
+                    inputs.stream()
+                            .flatMap(range -> accepted.listUncoveredRanges(Loss.Kind.MISSING_RESULTS, range).stream())
+                            .toList(),
+                    policy.maySkip(),
+                    description);
+        }
+    }
+
     /** Checks the results up to those of the state from which {@code plan} starts. */
     void checkHistory(PositionPlan plan) {
         InputProgress state = plan.getInitialProgress();
@@ -27,10 +75,27 @@ record ResultCoverage(DamagedLog log, int task, ResultPolicy policy, AcceptedLos
                             + " --repeat-results or --skip-results");
         }
         for (TaskResults results : partitions) {
-            if (plan.mayHaveResults(results.input().topic()) && isComparable(results, plan) && plan.hasDiverged()) {
+            boolean isComparable = plan.mayHaveResults(results.input().topic()) && isComparable(results, plan);
+            // The evidence of a takeover can be lost together with its results.
+            if (plan.hasDiverged()
+                    && (isComparable
+                            || StateCoverage.mayBeRecreated(
+                                    log, task, state, results.output().topic()))) {
                 checkFirstResult(results, plan);
+            }
+            // A broken chain lacks the indexes that the audit needs.
+            if (isComparable && (plan.hasDiverged() || log.findCause(task) instanceof HaltCause.BrokenChain)) {
                 checkGaps(results, plan);
+            }
+            if (isComparable && plan.hasDiverged()) {
                 checkDeletedTail(results, plan);
+                // The move declares every result to be of the former topic. A retry in the current one has another
+                // timestamp.
+                if (!plan.hasStateOffsets(results.getName())
+                        && !isFormer(plan.getProgress(), results.getName())
+                        && !policy.isMatchConfirmed()) {
+                    checkRepeatedTail(results, plan.getProgress(), /* comparesTimestamps= */ true);
+                }
             }
         }
     }
@@ -166,14 +231,14 @@ record ResultCoverage(DamagedLog log, int task, ResultPolicy policy, AcceptedLos
     }
 
     /** Checks that no record for which a task at {@code next} writes a result has one. */
-    void checkRepeatedTail(TaskResults results, InputProgress next) {
+    void checkRepeatedTail(TaskResults results, InputProgress next, boolean comparesTimestamps) {
         String name = results.getName();
         HandoverState handover = InputMoves.getHandover(next, name);
         long offset = Math.max(handover.endOffset(), FormerPositions.getOffset(next, name));
         if (handover.isFinal()
                 && results.getEndOffset() > offset
                 && !results.hasOnlyFormerResults()
-                && results.hasInputOfLastResult()) {
+                && results.hasInputOfLastResult(comparesTimestamps)) {
             addLoss(
                     Loss.Kind.REPEATED_RESULTS,
                     results.selectRecords(

@@ -118,7 +118,7 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
         }
         if (result == null
                 && (results.hasExpiredResults()
-                        || mayBeRecreated(results.output().topic()))
+                        || mayBeRecreated(log, task, progress, results.output().topic()))
                 && ((position == null && results.hasExpiredResults())
                         || InputProbe.hasElectionFrom(log, results.input(), startOffset))) {
             addPossibleLoss(results.output() + " lacks the earliest results that can follow its state, and "
@@ -136,7 +136,8 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
         addUnmatchedResults(results, earlier);
     }
 
-    private boolean mayBeRecreated(String output) {
+    /** Returns whether {@code output} can be another topic than the one to which the successors of the state at {@code progress} wrote. */
+    static boolean mayBeRecreated(DamagedLog log, int task, InputProgress progress, String output) {
         UUID id = log.getTopicId(output);
         return OutputPartitionCounts.parseCounts(progress).containsKey(output)
                 ? OutputPartitionCounts.hasUsedFormerTopic(progress, output, id)

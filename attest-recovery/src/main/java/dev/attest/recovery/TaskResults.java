@@ -304,10 +304,10 @@ record TaskResults(
     }
 
     /** Returns whether the input retains the record of the last result, which must exist. */
-    boolean hasInputOfLastResult() {
+    boolean hasInputOfLastResult(boolean comparesTimestamps) {
         RecordSummary last = results.getRecord(0);
         return inputs.readRecords(last.inputOffset(), last.inputOffset() + 1, 1).stream()
-                .anyMatch(record -> last.isCertainResultOf(record, /* comparesTimestamps= */ false));
+                .anyMatch(record -> last.isCertainResultOf(record, comparesTimestamps));
     }
 
     /** Returns the input offset after that of the last result, or 0. */

@@ -3,6 +3,7 @@ package dev.attest.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.attest.log.BatchHeader;
+import dev.attest.log.OffsetRange;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
 import java.util.ArrayDeque;
@@ -41,6 +42,7 @@ final class LossSearch {
     private final UUID topicId;
     private final Map<Long, BatchIndex> outputsByProducerId = new HashMap<>();
     private final long logStart;
+    private final long auditedOffset;
     private final boolean requiresProof;
     private final boolean restoresMarkers;
 
@@ -72,12 +74,13 @@ final class LossSearch {
     /** Whether the earliest compared transaction is lost, and no checkpoint covers its predecessors. */
     private boolean isLossUnbounded;
 
-    /** Unless {@code requiresProof}, no checkpoint says which topics and elections concern the transactions, so only a contradiction after an election counts. */
+    /** Unless {@code requiresProof}, no checkpoint says which topics and elections concern the transactions, so only a contradiction after an election counts. {@code auditedOffset} is at or below every unaudited result, or -1. */
     LossSearch(
             TaskHistory history,
             TopicPartition partition,
             UUID topicId,
             long logStart,
+            long auditedOffset,
             boolean requiresProof,
             boolean restoresMarkers) {
         this.restoresMarkers = restoresMarkers;
@@ -85,6 +88,7 @@ final class LossSearch {
         this.partition = partition;
         this.topicId = topicId;
         this.logStart = logStart;
+        this.auditedOffset = auditedOffset;
         this.requiresProof = requiresProof;
     }
 
@@ -137,15 +141,48 @@ final class LossSearch {
                 }));
     }
 
-    /** Without their indexes, nothing shows that the unaudited transactions of {@code span} have survived an election. */
+    /** Without their indexes, nothing shows that the unaudited transactions of {@code span} have survived an election, or that an aborted one is not theirs. */
     private CompletableFuture<Void> checkDeletedTransactions(Span span) {
-        return span.isAudited() || span.endOffset() <= span.epochEnd()
+        boolean hasElection = span.endOffset() > span.epochEnd();
+        boolean isBounded = auditedOffset >= 0 && span.endOffset() < Long.MAX_VALUE;
+        return span.isAudited() || !(hasElection || isBounded)
                 ? completedFuture(null)
-                : history.hasUnauditedGap(span.changelogStart()).thenAccept(isUnaudited -> {
-                    if (isUnaudited) {
-                        addLoss(0, history.endOffset, span.epochEnd(), /* isContradicted= */ false);
-                    }
-                });
+                : history.hasUnauditedGap(span.changelogStart())
+                        .thenCompose(isUnaudited -> !isUnaudited
+                                ? completedFuture(Optional.<Long>empty())
+                                : hasElection
+                                        ? completedFuture(Optional.of(span.epochEnd()))
+                                        : findUncommittedOffset(span))
+                        .thenAccept(offset -> offset.ifPresent(
+                                found -> addLoss(0, history.endOffset, found, /* isContradicted= */ false)));
+    }
+
+    /** Gives the offset of a transaction among the unaudited results of {@code span} that has not committed. */
+    private CompletableFuture<Optional<Long>> findUncommittedOffset(Span span) {
+        Deque<BatchHeader> suspects = new ArrayDeque<>();
+        return OrphanResultSearch.scanTransactions(
+                        history.reader,
+                        partition,
+                        new OffsetRange(auditedOffset, span.endOffset()),
+                        (page, batch) -> {},
+                        trace -> {
+                            if (!trace.isCommitted()) {
+                                suspects.add(trace.batches().get(0));
+                            }
+                        })
+                // The marker can follow the range.
+                .thenCompose(done -> history.reader.repeatWhile(() -> suspects.isEmpty()
+                        ? completedFuture(false)
+                        : new BatchIndex(
+                                        history.reader,
+                                        partition,
+                                        suspects.getFirst().producerId())
+                                .waitForMarker(
+                                        suspects.getFirst().getTransactionId(),
+                                        suspects.getFirst().baseOffset(),
+                                        history.reader.getNowMs() + MARKER_TIMEOUT_MS)
+                                .thenApply(trace -> trace.isCommitted() && suspects.remove(suspects.getFirst()))))
+                .thenApply(done -> suspects.stream().findFirst().map(BatchHeader::baseOffset));
     }
 
     private boolean needsPredecessor() {

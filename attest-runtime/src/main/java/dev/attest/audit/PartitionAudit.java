@@ -197,6 +197,7 @@ final class PartitionAudit {
                                 partition,
                                 topicId,
                                 offsets.start(),
+                                anchor.highWatermark(),
                                 requiresProof,
                                 round.restoresMarkers())
                         .findLoss(spans))

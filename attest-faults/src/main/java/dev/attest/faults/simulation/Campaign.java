@@ -7,10 +7,15 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,6 +31,7 @@ public final class Campaign implements Callable<Integer> {
     /** What a range of seeds reached, and the failure of each seed that failed. */
     public record Result(Coverage coverage, SortedMap<Long, Throwable> failures) {}
 
+    private static final long DEFAULT_SEED_SECONDS = 120;
     private static final int MAX_MESSAGE_LENGTH = 1_500;
 
     @Option(names = "--seed", description = "Replay this seed and print its events and the workers' log.")
@@ -82,6 +88,11 @@ public final class Campaign implements Callable<Integer> {
 
     @Option(names = "--seconds", description = "Start no seed after this many seconds.")
     private long maxSeconds = Long.MAX_VALUE;
+
+    @Option(
+            names = "--seed-seconds",
+            description = "Fail a seed that takes longer, and leave its thread running (default: 120 with --seconds).")
+    private @Nullable Long maxSeedSeconds;
 
     @Option(names = "--crashes", description = "Stop after this many crashes (default: ${DEFAULT-VALUE}).")
     private long crashCount = 1_000_000;
@@ -211,9 +222,35 @@ public final class Campaign implements Callable<Integer> {
                 || result.failures().size() >= failureCount;
     }
 
+    private Coverage runWithTimeout(long currentSeed) {
+        if (maxSeedSeconds == null && maxSeconds == Long.MAX_VALUE) {
+            return runSimulation(currentSeed, null);
+        }
+        long timeoutSeconds = Objects.requireNonNullElse(maxSeedSeconds, DEFAULT_SEED_SECONDS);
+        FutureTask<Coverage> run = new FutureTask<>(() -> runSimulation(currentSeed, null));
+        Thread thread = new Thread(run, "seed-" + currentSeed);
+        thread.setDaemon(true);
+        thread.start();
+        try {
+            return run.get(timeoutSeconds, TimeUnit.SECONDS);
+        } catch (TimeoutException | InterruptedException e) {
+            throw new AssertionError(
+                    "SeedEnds: still running after " + timeoutSeconds + " s, at "
+                            + Stream.of(thread.getStackTrace())
+                                    .filter(frame -> frame.getClassName().startsWith("dev.attest."))
+                                    .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
+                                    .toList(),
+                    e);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof AssertionError failure
+                    ? failure
+                    : new AssertionError(String.valueOf(e.getCause()), e.getCause());
+        }
+    }
+
     private void runSeed(long currentSeed, Result result) {
         try {
-            Coverage coverage = runSimulation(currentSeed, null);
+            Coverage coverage = runWithTimeout(currentSeed);
             synchronized (this) {
                 result.coverage().addAll(coverage);
             }

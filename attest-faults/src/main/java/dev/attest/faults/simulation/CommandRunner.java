@@ -9,8 +9,10 @@ import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Runs the commands of a recovery, and accepts their plans. Any command can crash, and is then run again. */
 record CommandRunner(Environment environment, Fleet fleet, History history) {
@@ -85,6 +87,9 @@ record CommandRunner(Environment environment, Fleet fleet, History history) {
     boolean runProcess(String name, StateDisk disk, Set<String> acceptedHashes, Command command) {
         environment.recorder().note("command: " + name, "");
         RecoverProcess process = new RecoverProcess(environment, fleet, history, disk);
+        process.setPublishedOffsets(environment.cluster().getGroupOffsets().entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().offset())));
         if (environment.scheduler().drawChance(0.5)) {
             process.scheduleCrash();
         }

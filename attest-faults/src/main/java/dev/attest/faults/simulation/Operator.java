@@ -40,6 +40,8 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
         tryCommandsOutOfOrder(disks);
         getRunner().recoverDisks(disks, plan -> {});
         if (isMirror) {
+            // A disk without a copy has not done that.
+            runCommand("repin", StateDisk.createEmpty(0), Recovery::pinTopics);
             IntStream.range(0, environment.scenario().taskCount()).forEach(this::setPositions);
         }
         if (environment.bucket().isEnabled() && !isMirror && environment.workload() instanceof PaymentsWorkload) {

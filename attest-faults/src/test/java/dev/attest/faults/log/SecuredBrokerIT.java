@@ -190,6 +190,12 @@ class SecuredBrokerIT {
                     .asString()
                     .contains("Describe on all transactional IDs");
 
+            assertThat(Attest.checkCluster(application, AttestConfig.of(fixture.settings))
+                            .problems())
+                    .singleElement()
+                    .asString()
+                    .contains("Describe on all transactional IDs");
+
             fixture.settings.put(AttestConfig.TRANSACTIONAL_IDS_HIDDEN, "true");
             Attest.start(application, AttestConfig.of(fixture.settings)).close();
         }

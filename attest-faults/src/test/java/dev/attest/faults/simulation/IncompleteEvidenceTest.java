@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.control.ControlAttributes;
 import dev.attest.control.ControlCodec;
@@ -24,6 +25,7 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.commit.MetadataCommits;
+import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -210,6 +213,39 @@ class IncompleteEvidenceTest extends PlanTestBase {
         assertThat(acceptEveryPlan(Recovery::resumeTasks))
                 .extracting(Loss::kind)
                 .contains(Loss.Kind.REPEATED_RESULTS);
+    }
+
+    /** The search for the last commit reads further back after each command's barrier. */
+    @Test
+    void reseedThatIsInterruptedAfterItsCommitDeletesTheEarlierRecords() {
+        changelog.truncateTo(0);
+        environment
+                .cluster()
+                .append(new ProducerRecord<>(
+                        changelog.getName().topic(), 0, null, DamageGenerator.FOREIGN_TEXT.getBytes(UTF_8)));
+        publishHaltForLostCommits();
+        AtomicBoolean interruptsDeletion = new AtomicBoolean(true);
+        environment.cluster().addListener(new SimulatedCluster.Listener() {
+            @Override
+            public void onCommit(UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records) {}
+
+            @Override
+            public void beforeDeletion(SimulatedPartition partition, long endOffset) {
+                if (interruptsDeletion.get()) {
+                    throw new IllegalStateException("the command is interrupted");
+                }
+            }
+        });
+        assertThatThrownBy(() -> createProcess()
+                        .runCommand(acceptedHashes, recovery -> recovery.recoverDisk(StateDisk.DIRECTORY)))
+                .hasStackTraceContaining("the command is interrupted");
+        interruptsDeletion.set(false);
+        assertThat(changelog.getOffsets().start()).isZero();
+
+        recoverDisk();
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks)).isEmpty();
+        assertThat(changelog.getOffsets().start()).isPositive();
     }
 
     @Test

@@ -125,6 +125,19 @@ class LostDecisionTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.HALTED)).as("halted copies").isOne();
     }
 
+    /** The owner rewrites its state, so the changelog can rebuild the task again. */
+    @Test
+    void abortInAnOutputHaltsTheTaskAfterItsIndexIsDeleted() {
+        loseDecision(partition -> !isChangelog(partition), /* laterCommitCount= */ 1);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        changelog.deleteBefore(changelog.getOffsets().end());
+        runSequel(Sequel.COMMITS_AFTER_ABORT);
+
+        assertThat(listMissingResults()).isNotEmpty();
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).as("halted copies").isOne();
+    }
+
     @Test
     void electionsWithoutALossHaltNothing() {
         startWorkers(1, 0, 1, ROUND_DURATION_MS);

@@ -159,6 +159,21 @@ class StateCoverageTest extends PlanTestBase {
                 .contains(new InputRange(input, 0, offset, offset + 1));
     }
 
+    /** Lost commits can have taken over, and written their results to the former output. */
+    @Test
+    void stateBeforeItsCutoverCanRepeatTheResultsOfARecreatedOutput() {
+        commitHeldInput();
+        runWorker();
+        recreateTopic(output.getName().topic());
+        recreateTopic(environment.getTopics().getControl().topic());
+        recreateTopic(changelog.getName().topic());
+        environment.cluster().getGroupOffsets().clear();
+        machine.setEnabled(true);
+        stopWorker();
+
+        assertThat(recoverTask()).extracting(Loss::kind).contains(Loss.Kind.REPEATED_RESULTS);
+    }
+
     private static void assertUnboundedLoss(List<Loss> losses) {
         assertThat(losses)
                 .filteredOn(loss -> loss.kind() == Loss.Kind.INCOMPLETE_STATE)
