@@ -33,7 +33,9 @@ final class ControlRestoration {
         if (states.stream().map(Copy::commit).noneMatch(ControlAttributes::hasStaleDefinitions)) {
             var unused = new StateContext(log, states, ResultPolicy.EXACT).restoreHistory();
         }
-        new RecordedStores(log, states, ResultPolicy.EXACT).addTombstones(states);
+        RecordedStores stores = new RecordedStores(log, states, ResultPolicy.EXACT);
+        stores.addTombstones(states);
+        ChangelogSuccession.restoreRecords(log, stores);
     }
 
     /** Restores the level of the state at {@code commit} if the changelog, from which a repin restores it, was lost too. */

@@ -96,16 +96,18 @@ final class MirrorRestore {
                 .map(task -> task.getSnapshot().task().changelogId())
                 .distinct()
                 .toList();
+        // The new takeover replaces the one that names the cluster of a predecessor without snapshots.
+        lineage.addSteps(tasks.stream().map(MirroredTask::getPartition).toList());
         log.addStep(
                 "record in the store that this cluster takes over from " + sourceIds,
                 () -> sourceIds.forEach(this::writeTakeover));
-        lineage.addSteps(tasks.stream().map(MirroredTask::getPartition).toList());
         log.addStep("halt " + tasks.size() + " waiting task(s)", () -> haltTasks(tasks));
         new StateContext(
                         log,
                         tasks.stream()
                                 .map(task -> CopySource.Copy.fromSnapshot(task.getSnapshot()))
                                 .toList(),
+                        lineage.listReplacedIds(),
                         ResultPolicy.EXACT)
                 .adoptHistory();
         log.addStep(

@@ -59,6 +59,21 @@ final class RecordedStores {
         return contexts;
     }
 
+    /** Returns what {@code changelogIds} have replaced. The search for the erasures prints the loss of a store that cannot be read. Blocks. */
+    Set<UUID> listPredecessors(Set<UUID> changelogIds) {
+        Set<UUID> ids = new TreeSet<>();
+        for (String uri : uris) {
+            try {
+                StoredContext.readLatest(service.getStore(URI.create(uri)), log.getTopics().applicationId()).stream()
+                        .filter(context -> changelogIds.contains(context.changelogId()))
+                        .forEach(context -> ids.addAll(context.replacedChangelogs()));
+            } catch (IOException | IllegalArgumentException e) {
+                log.printLine("Cannot read the former changelogs in " + uri + ": " + e.getMessage());
+            }
+        }
+        return ids;
+    }
+
     /** Adds the step that copies to the control topic the tombstones that can follow {@code states}. Blocks. */
     void addTombstones(List<Copy> states) {
         if (uris.isEmpty()) {

@@ -29,6 +29,7 @@ public final class Resume {
         lastCommits.keySet().forEach(partition -> Repin.requireOwnOffsets(log, partition));
         partitions.forEach(log::requireSchema);
         ContextChecks.requireFittingWorkers(log, partitions);
+        ChangelogSuccession.addSteps(log, partitions, policy);
         for (int partition : partitions) {
             CommitHeader last = lastCommits.get(partition);
             if (log.findCause(partition) instanceof HaltCause.Failover

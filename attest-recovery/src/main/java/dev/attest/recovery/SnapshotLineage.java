@@ -270,37 +270,48 @@ final class SnapshotLineage {
                 .toList();
     }
 
-    private Set<UUID> listReplacedIds() {
-        List<StoredErasure> erasures = readErasures();
+    /** Returns all predecessors, with or without snapshots. Blocks. */
+    Set<UUID> listReplacedIds() {
         // A command that is repeated after the first of these records derives the others from it.
         Set<UUID> ids = new LinkedHashSet<>();
         predecessors.forEach(changelog -> ids.add(changelog.id()));
         ids.addAll(predecessorIds);
-        if (mayHaveLaterPredecessor && !erasures.isEmpty()) {
-            Set<UUID> withdrawnIds = listWithdrawnSuccessors(predecessors.get(0));
-            erasures.stream()
-                    .filter(erasure -> erasure.replacedChangelogs()
-                                    .contains(predecessors.get(0).id())
-                            && !erasure.changelogId().equals(currentId)
-                            && !withdrawnIds.contains(erasure.changelogId())
-                            && stored.stream()
-                                    .noneMatch(changelog -> changelog.id().equals(erasure.changelogId())))
-                    .forEach(erasure -> ids.add(erasure.changelogId()));
+        if (mayHaveLaterPredecessor) {
+            ids.addAll(listSuccessorsWithoutSnapshots(predecessors.get(0)));
         }
         return ids;
     }
 
-    /** Returns the changelogs on other clusters than that of {@code head} and the one that has taken over from it. Blocks. */
-    private Set<UUID> listWithdrawnSuccessors(StoredChangelog head) {
+    /**
+     * Returns the changelogs that have replaced {@code head}, and those in between. One on another cluster than that of {@code head}
+     * and the one that has taken over from it belongs to a withdrawn takeover. Blocks.
+     */
+    private Set<UUID> listSuccessorsWithoutSnapshots(StoredChangelog head) {
+        List<StoredContext> contexts;
         try {
-            return StoredContext.readLatest(source.store(), log.getTopics().applicationId()).stream()
-                    .filter(context -> head.isForeign(context.clusterId())
-                            && !head.takeoverClusterId().equals(Optional.of(context.clusterId())))
-                    .map(StoredContext::changelogId)
-                    .collect(Collectors.toSet());
+            contexts = StoredContext.readLatest(source.store(), log.getTopics().applicationId());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        Set<UUID> withdrawnIds = contexts.stream()
+                .filter(context -> head.isForeign(context.clusterId())
+                        && !head.takeoverClusterId().equals(Optional.of(context.clusterId())))
+                .map(StoredContext::changelogId)
+                .collect(Collectors.toSet());
+        return Stream.concat(
+                        readErasures().stream()
+                                .map(erasure -> Map.entry(erasure.changelogId(), erasure.replacedChangelogs())),
+                        contexts.stream().map(context -> Map.entry(context.changelogId(), context.replacedChangelogs())))
+                .filter(successor -> successor.getValue().contains(head.id())
+                        && !withdrawnIds.contains(successor.getKey())
+                        && hasNoSnapshot(successor.getKey()))
+                .flatMap(successor -> Stream.concat(Stream.of(successor.getKey()), successor.getValue().stream()))
+                .filter(id -> !id.equals(currentId) && hasNoSnapshot(id))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private boolean hasNoSnapshot(UUID changelogId) {
+        return stored.stream().noneMatch(changelog -> changelog.id().equals(changelogId));
     }
 
     private List<StoredErasure> readErasures() {

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -40,12 +41,19 @@ final class StateContext {
     private final ControlView control;
     private final List<Copy> states;
     private final List<StoredContext> stored;
+    private final Set<UUID> successorIds;
 
     /** Null if neither the commits nor the store show a definition. */
     private final @Nullable DefinitionHistory history;
 
     /** Throws {@link RefusalException} unless {@code states} can be those of this changelog's tasks. Blocks. */
     StateContext(DamagedLog log, List<Copy> states, ResultPolicy policy) {
+        this(log, states, Set.of(), policy);
+    }
+
+    /** {@code successorIds} are changelogs that can have continued {@code states} on another cluster, and were no drill's. */
+    StateContext(DamagedLog log, List<Copy> states, Set<UUID> successorIds, ResultPolicy policy) {
+        this.successorIds = successorIds;
         this.log = log;
         this.states = states;
         control = log.getControl();
@@ -135,12 +143,18 @@ final class StateContext {
         UUID stateId = state.identity().changelogTopicId();
         UUID currentId = log.getTopicId(log.getTopics().getChangelog());
         return stored.stream()
-                .filter(context -> context.continuesChangelog(state.identity())
+                .filter(context -> (context.continuesChangelog(state.identity())
+ || (successorIds.contains(context.changelogId()) && context.replacedChangelogs().contains(stateId)))
                         && (stateId.equals(currentId) || !context.changelogId().equals(currentId)));
     }
 
     private static DefinitionHistory removeLast(DefinitionHistory intent) {
-        return new DefinitionHistory(intent.definitions().subList(0, intent.getLength() - 1), intent.starts());
+        List<Definition> definitions = intent.definitions().subList(0, intent.getLength() - 1);
+        return new DefinitionHistory(
+                definitions,
+                intent.starts().stream()
+                        .filter(start -> definitions.get(definitions.size() - 1).isInput(start.topic()))
+                        .toList());
     }
 
     /** Returns null if the workers' first definition can be that of {@code state}. */
@@ -239,7 +253,12 @@ final class StateContext {
         DefinitionHistory restored =
                 new DefinitionHistory(source.withDefinition(present.getLast()).definitions(), List.of());
         for (Copy state : states) {
-            ContextChecks.addFailoverLosses(log, state, source.withDefinition(present.getLast()));
+            // An intent can be the only record of a start position.
+            List<InputStart> storedStarts = streamContexts(state)
+                    .flatMap(context -> context.history().starts().stream())
+                    .toList();
+            ContextChecks.addFailoverLosses(
+                    log, state, source.withDefinition(present.getLast()).withStarts(storedStarts));
         }
         // Any other task runs under the history that an earlier command has adopted.
         if (states.size() == log.getSource().getPartitionCount()

@@ -273,7 +273,7 @@ public sealed interface ControlRecord {
      */
     record SnapshotRequest(UUID id, boolean isDeep) implements ControlRecord {}
 
-    /** States that a restore has replaced the changelog with {@code topicId}. A copy of it is set aside once its task has no halt. */
+    /** States that a restore or a recovery has replaced the changelog with {@code topicId}. A copy of it is set aside once its task has no halt. */
     record ReplacedChangelog(UUID topicId) implements ControlRecord {}
 
     /** States that a worker keeps snapshots at {@code uri}. It has no tombstone. */

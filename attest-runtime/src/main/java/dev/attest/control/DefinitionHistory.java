@@ -78,6 +78,13 @@ public record DefinitionHistory(List<Definition> definitions, List<InputStart> s
                 starts);
     }
 
+    /** Returns this history with {@code addedStarts} too. */
+    public DefinitionHistory withStarts(Collection<InputStart> addedStarts) {
+        return new DefinitionHistory(
+                definitions,
+                Stream.concat(starts.stream(), addedStarts.stream()).distinct().toList());
+    }
+
     /** Returns whether {@code other} has the same definitions, and possibly later ones. Windows and settings can differ. */
     public boolean isPrefixOf(DefinitionHistory other) {
         return getLength() <= other.getLength()

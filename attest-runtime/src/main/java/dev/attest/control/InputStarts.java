@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link InputStart} records of a prefix of the control topic. One thread applies records; any thread reads. */
@@ -48,6 +49,15 @@ public final class InputStarts {
     boolean isProposed(String topic) {
         InputStart start = proposed.get(topic);
         return start != null && !start.partitions().isEmpty();
+    }
+
+    /** Returns the starts that {@code next} would fix after {@code agreed}, without those at the oldest record. */
+    public List<InputStart> listProposedStarts(Definition agreed, Definition next) {
+        return next.topics().keySet().stream()
+                .filter(topic -> next.isInput(topic) && !agreed.isInput(topic))
+                .flatMap(topic -> Stream.ofNullable(proposed.get(topic)))
+                .filter(start -> !start.partitions().isEmpty())
+                .toList();
     }
 
     /** Returns the record that has fixed the start of {@code topic}, or null. */

@@ -139,7 +139,7 @@ public final class UpgradeCoordinator {
     }
 
     /**
-     * Returns whether it has proposed a definition that most workers wait for. This keeps half of the workers running during
+     * Proposes a definition that most workers wait for, and returns whether there is one. This keeps half of the workers running during
      * a rolling deployment. A removal loses the content of a store, so it needs all workers.
      */
     private boolean adoptMajorityDefinition(List<Member> members) {
@@ -158,8 +158,10 @@ public final class UpgradeCoordinator {
                         .withWindows(store -> agreed.stores()
                                 .getOrDefault(store.name(), store)
                                 .windowSeconds());
-                LOGGER.warn("Most workers have a new definition, which {}", proposed.describeChange(agreed));
-                reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), proposed));
+                if (pollStore(agreed, proposed)) {
+                    LOGGER.warn("Most workers have a new definition, which {}", proposed.describeChange(agreed));
+                    reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), proposed));
+                }
                 return true;
             }
         }
@@ -206,11 +208,18 @@ public final class UpgradeCoordinator {
         if (!next.equals(agreed)
                 && agreement.findConflict(own) == null
                 && permitsStoreRemoval(agreed, differing)
-                && (!removesStoreOrInput(agreed, next) || pollIntent.test(next))
+                && pollStore(agreed, next)
                 && stages.permitsChange(agreed, next)) {
             LOGGER.warn("All workers have a new definition, which {}", next.describeChange(agreed));
             reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), next));
         }
+    }
+
+    /** Returns true unless a restore must know of the change to {@code next}, and the snapshot store lacks its intent. */
+    private boolean pollStore(Definition agreed, Definition next) {
+        return (!removesStoreOrInput(agreed, next)
+                        && control.getInputStarts().listProposedStarts(agreed, next).isEmpty())
+                || pollIntent.test(next);
     }
 
     private static boolean removesStoreOrInput(Definition agreed, Definition next) {

@@ -25,7 +25,7 @@ public final class ContextWriter {
     private final Scheduling scheduling;
     private final Upload agreed = new Upload("A restore would not know the application's last change");
     private final Upload intent = new Upload(
-            "No task runs: the removal of a store or an input waits for that. Repair the store, or start the former version");
+            "The removal of a store or an input and a new start position wait for that, and their workers run no task. Repair the store, or start the former version");
     private long nextCheckMs = Long.MIN_VALUE;
 
     public ContextWriter(
@@ -54,11 +54,14 @@ public final class ContextWriter {
     /** Returns true once the store, if there is one, has the intent to let {@code next} follow the agreement. */
     public boolean pollIntent(Definition next) {
         URI uri = service.getSettings().store();
+        DefinitionHistory history = DefinitionHistory.fromControl(control);
         return uri == null
                 || intent.pollWrite(
                         uri,
                         createContext(
-                                DefinitionHistory.fromControl(control).withDefinition(next), /* isIntent= */ true));
+                                history.withDefinition(next)
+                                        .withStarts(control.getInputStarts().listProposedStarts(history.getLast(), next)),
+                                /* isIntent= */ true));
     }
 
     private StoredContext createContext(DefinitionHistory history, boolean isIntent) {

@@ -558,6 +558,132 @@ class StateContextTest {
         assertThat(first.processRecord()).isEqualTo("[2]");
     }
 
+    /** The later changelogs get no snapshot. */
+    @ParameterizedTest
+    @ValueSource(strings = {"both", "both, both", "both, control", "changelog"})
+    void failoverRepeatsAnErasureThatFollowedARecoveryFromDisks(String losses) {
+        first.runVersion();
+        takeLastSnapshot();
+        failWrites(key -> !key.contains("/contexts/") && !key.contains("/erasures/") && !key.endsWith(".takeover"));
+        for (String loss : losses.split(", ", -1)) {
+            switch (loss) {
+                case "both" -> first.loseBothTopics();
+                case "control" -> first.loseControlTopic();
+                default -> first.loseChangelog();
+            }
+            first.startWorker();
+            first.recover();
+            first.startWorker();
+        }
+        eraseKey(first);
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+
+        failOver(second);
+
+        assertThat(second.processRecord()).isEqualTo("[1]");
+    }
+
+    @Test
+    void repinRestoresThePredecessorsOfTheChangelog() {
+        first.runVersion();
+        takeLastSnapshot();
+        var formerId = first.region.getChangelogId();
+        loseEverything();
+        restoreCompleteState();
+        first.runFor(5_000);
+        first.loseControlTopic();
+
+        first.recover();
+
+        assertThat(ChangingJobRun.readControl(first.region.environment).getReplacedChangelogs())
+                .containsExactly(formerId);
+    }
+
+    @Test
+    void restoreSetsAsideTheDiskOfARecoveredChangelogWithoutSnapshots() {
+        first.runVersion();
+        takeLastSnapshot();
+        failWrites(key -> !key.contains("/contexts/"));
+        first.loseBothTopics();
+        first.startWorker();
+        first.recover();
+        first.startWorker();
+        first.loseBothTopics();
+
+        restoreCompleteState();
+
+        assertThat(first.processRecord()).isEqualTo("[11]");
+    }
+
+    @Test
+    void startPositionWaitsForTheStoreSoThatAFailoverPrintsItsLoss() {
+        first.sendRecords(VersionedRegion.SECOND_INPUT, 100);
+        first.runVersion();
+        takeLastSnapshot();
+        failWrites(key -> true);
+        first.startWorker(SECOND_INPUT_FROM_END);
+        assertThat(first.region.fleet.countCopies(0, PhaseName.RUNNING)).isZero();
+        failWrites(key -> !key.endsWith("-intent"));
+        assertThat(first.processRecord()).isEqualTo("[11]");
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT, SECOND_INPUT);
+
+        copyTopics(second);
+
+        assertThat(describeLosses(second.restore(/* isFailover= */ true), Loss.Kind.INCOMPLETE_STATE))
+                .anyMatch(description -> description.contains("precedes the start position of refunds"));
+    }
+
+    /** Fails over to a region that gets no snapshot. */
+    private VersionedRegion failOverWithoutSnapshots(VersionedRegion.Feature... features) {
+        takeLastSnapshot();
+        failWrites(key -> key.endsWith(".run") || key.endsWith(".manifest"));
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(features);
+        failOver(second);
+        return second;
+    }
+
+    @Test
+    void dropInARegionWithoutSnapshotsIsKnownToTheNextFailover() {
+        first.runVersion(EXTRA_STORE);
+        VersionedRegion second = failOverWithoutSnapshots(HELD_INPUT, EXTRA_STORE);
+        second.startWorker(HELD_INPUT, DROPPED_STORE);
+        second.startWorker(HELD_INPUT, EXTRA_STORE);
+        second.stopWorker();
+        VersionedRegion third = new VersionedRegion(template);
+        third.startWorker(HELD_INPUT, EXTRA_STORE);
+        copyTopics(third);
+
+        third.restore(/* isFailover= */ true);
+
+        assertThat(third.processRecord()).isEqualTo("[11, 1]");
+    }
+
+    @Test
+    void interruptedFailoverKeepsTheErasureOfARegionWithoutSnapshots() {
+        first.runVersion();
+        VersionedRegion second = failOverWithoutSnapshots(HELD_INPUT);
+        eraseKey(second);
+        second.stopWorker();
+        VersionedRegion third = new VersionedRegion(template);
+        third.startWorker(HELD_INPUT);
+        copyTopics(third);
+        bucket.setInterceptor((process, operation, key, call) -> {
+            call.apply();
+            if (operation == SimulatedBucket.Operation.PUT && key.endsWith(".takeover")) {
+                throw new IllegalStateException("interrupted");
+            }
+        });
+        assertThatThrownBy(() -> third.restore(/* isFailover= */ true)).hasMessageContaining("interrupted");
+        bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
+
+        third.restore(/* isFailover= */ true);
+
+        assertThat(third.processRecord()).isEqualTo("[1]");
+    }
+
     @Test
     void failoverFollowsAMigrationThatTheSecondRegionHasNotHad() {
         first.runVersion();

@@ -1,0 +1,15 @@
+# A failover read an added input before its start position
+
+**Found by** the [generator of an application's life](life-generator.md).
+
+**How it showed.** A library job got an input that starts at its end, and its region was lost 18 ms after the agreement. The second region processed that input from its oldest record, and the plan printed no loss. An unavailable store extends that window without a limit.
+
+**Cause.** The coordinator stored the start position only after the agreement. The waiting workers cannot declare one, because their inputs are `HELD`.
+
+**Fix.** A definition that fixes a start position waits for its intent in the store, as a removal does, and the intent has the offsets. A failover from an earlier snapshot prints that it processes the records before them.
+
+**Cost.** While the store is unavailable, such a deployment waits, and the workers that have it run no task.
+
+**Not fixed.** The loss is printed, not avoided. That would need the records before the start in the intent, as [a tombstone has them](erasure-tails.md). The snapshot that follows each deployment ends it after seconds.
+
+**Test.** `StateContextTest.startPositionWaitsForTheStoreSoThatAFailoverPrintsItsLoss`.
