@@ -35,7 +35,9 @@ final class ChangelogSuccession {
 
     /** Adds the steps that give a lost control topic the predecessors of an intact changelog. Blocks. */
     static void restoreRecords(DamagedLog log, RecordedStores stores) {
-        addRecords(log, stores.listPredecessors(Set.of(log.getTopicId(log.getTopics().getChangelog()))));
+        addRecords(
+                log,
+                stores.listPredecessors(Set.of(log.getTopicId(log.getTopics().getChangelog()))));
     }
 
     private static void addRecords(DamagedLog log, Set<UUID> ids) {

@@ -64,7 +64,10 @@ final class RecordedStores {
         Set<UUID> ids = new TreeSet<>();
         for (String uri : uris) {
             try {
-                StoredContext.readLatest(service.getStore(URI.create(uri)), log.getTopics().applicationId()).stream()
+                StoredContext.readLatest(
+                                service.getStore(URI.create(uri)),
+                                log.getTopics().applicationId())
+                        .stream()
                         .filter(context -> changelogIds.contains(context.changelogId()))
                         .forEach(context -> ids.addAll(context.replacedChangelogs()));
             } catch (IOException | IllegalArgumentException e) {

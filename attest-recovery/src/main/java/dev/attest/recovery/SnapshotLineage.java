@@ -301,7 +301,8 @@ final class SnapshotLineage {
         return Stream.concat(
                         readErasures().stream()
                                 .map(erasure -> Map.entry(erasure.changelogId(), erasure.replacedChangelogs())),
-                        contexts.stream().map(context -> Map.entry(context.changelogId(), context.replacedChangelogs())))
+                        contexts.stream()
+                                .map(context -> Map.entry(context.changelogId(), context.replacedChangelogs())))
                 .filter(successor -> successor.getValue().contains(head.id())
                         && !withdrawnIds.contains(successor.getKey())
                         && hasNoSnapshot(successor.getKey()))

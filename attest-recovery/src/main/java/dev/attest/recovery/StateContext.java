@@ -144,7 +144,8 @@ final class StateContext {
         UUID currentId = log.getTopicId(log.getTopics().getChangelog());
         return stored.stream()
                 .filter(context -> (context.continuesChangelog(state.identity())
- || (successorIds.contains(context.changelogId()) && context.replacedChangelogs().contains(stateId)))
+                                || (successorIds.contains(context.changelogId())
+                                        && context.replacedChangelogs().contains(stateId)))
                         && (stateId.equals(currentId) || !context.changelogId().equals(currentId)));
     }
 

@@ -218,7 +218,9 @@ public final class UpgradeCoordinator {
     /** Returns true unless a restore must know of the change to {@code next}, and the snapshot store lacks its intent. */
     private boolean pollStore(Definition agreed, Definition next) {
         return (!removesStoreOrInput(agreed, next)
-                        && control.getInputStarts().listProposedStarts(agreed, next).isEmpty())
+                        && control.getInputStarts()
+                                .listProposedStarts(agreed, next)
+                                .isEmpty())
                 || pollIntent.test(next);
     }
 

@@ -60,7 +60,8 @@ public final class ContextWriter {
                         uri,
                         createContext(
                                 history.withDefinition(next)
-                                        .withStarts(control.getInputStarts().listProposedStarts(history.getLast(), next)),
+                                        .withStarts(
+                                                control.getInputStarts().listProposedStarts(history.getLast(), next)),
                                 /* isIntent= */ true));
     }
 

@@ -128,11 +128,15 @@ final class ChangingJobRun {
 
     /** Does what {@code attest upgrade remove --absent} does, for the disks that faults have replaced. */
     void removeAbsentWorkers() {
+        removeAbsentWorkers(environment, fleet);
+    }
+
+    static void removeAbsentWorkers(Environment environment, Fleet fleet) {
         Set<WorkerId> running =
                 fleet.listStatuses().stream().map(WorkerStatus::id).collect(Collectors.toSet());
-        ControlWriter writer =
-                new ControlWriter(cluster.connect(), environment.getTopics().getControl());
-        readControl().getRoster().listMembers().stream()
+        ControlWriter writer = new ControlWriter(
+                environment.cluster().connect(), environment.getTopics().getControl());
+        readControl(environment).getRoster().listMembers().stream()
                 .filter(member -> !running.contains(member.worker()))
                 .forEach(member -> {
                     var unused = writer.appendTombstone(member);

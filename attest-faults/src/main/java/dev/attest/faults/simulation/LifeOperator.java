@@ -7,7 +7,7 @@ import dev.attest.backup.SnapshotCreation;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.ControlWriter;
 import dev.attest.faults.simulation.history.StateDisk;
-import dev.attest.faults.simulation.life.LifeModel;
+import dev.attest.faults.simulation.life.LifeJob;
 import dev.attest.faults.simulation.life.SentRecord;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
@@ -25,20 +25,37 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs the commands of a {@link LifeSimulation} in one region, follows the manual at each refusal, and tells the model of each loss. */
-record LifeOperator(LifeRegion region, LifeModel model) {
+record LifeOperator(LifeRegion region, LifeJob job) {
     private static final Duration TIMEOUT = Duration.ofMillis(LifeRegion.TIMEOUT_MS);
     private static final int MAX_ATTEMPT_COUNT = 8;
 
     /** These losses are possible as far as the command can know. The run has none of them, so the results must stay exact. */
     private static final List<String> WARNINGS = List.of(
             "has had an election",
+            "the store lacks a later snapshot",
             "nothing proves that each producer ID",
             "has results whose input offsets do not ascend",
             "They lack the imports and erasures of the cluster that has run since");
+
+    /** These excuse nothing either, but a removed input would be read from its start if it were added again. */
+    private static final List<String> MOVED_INPUT_WARNINGS =
+            List.of("it has input positions of another or an unknown topic ID", "if such an input was recreated");
+
+    private static final Pattern LOST_START =
+            Pattern.compile("its snapshot precedes the start position of (input-\\d+)");
+
+    /** A printed loss that leaves the model nothing to compare. It ends the run. */
+    static final class UnboundedLoss extends RuntimeException {
+        UnboundedLoss(Loss loss) {
+            super(loss.toString());
+        }
+    }
 
     private CommandRunner getRunner() {
         return new CommandRunner(region.environment, region.fleet, region.history);
@@ -52,7 +69,8 @@ record LifeOperator(LifeRegion region, LifeModel model) {
             } catch (RuntimeException e) {
                 boolean isTransient = e.getCause() instanceof LogException
                         || e instanceof LogException
-                        || String.valueOf(e.getMessage()).startsWith("no worker of application");
+                        || String.valueOf(e.getMessage())
+                                .matches("no worker of application.*|.* tasks have taken no snapshot");
                 if (!isTransient || attempt == MAX_ATTEMPT_COUNT) {
                     throw e;
                 }
@@ -93,12 +111,7 @@ record LifeOperator(LifeRegion region, LifeModel model) {
     /** Runs {@code attest recover apply} on each disk and then without one, and starts the workers. */
     void recoverDisks() {
         try {
-            getRunner()
-                    .recoverDisks(
-                            new ArrayList<>(region.listMachines().stream()
-                                    .map(Machine::getDisk)
-                                    .toList()),
-                            this::acceptPlan);
+            getRunner().recoverDisks(new ArrayList<>(region.listDisks()), this::acceptPlan);
             runCommand("resume", (process, recovery) -> recovery.resumeTasks());
             region.startWorkers();
         } catch (RefusalException e) {
@@ -128,8 +141,19 @@ record LifeOperator(LifeRegion region, LifeModel model) {
                 return;
             } catch (RefusalException e) {
                 String refusal = String.valueOf(e.getMessage());
+                if (attempt < MAX_ATTEMPT_COUNT && (refusal + region.refusals).contains("has had a window of")) {
+                    noteWayOn("the longest window", refusal);
+                    region.stopWorkers();
+                    region.refusals.clear();
+                    region.setApplication(job.createApplication(region.heldInputs));
+                    region.startWorkers();
+                    region.waitUntil("the workers' start", region::haveWorkersJoined);
+                    region.runFor(10_000);
+                    continue;
+                }
                 if (!isFailover && refusal.contains("--source-stopped") && !region.heldInputs.isEmpty()) {
                     noteWayOn("the failover again, because this region has no snapshot", refusal);
+                    region.failoverCount++;
                     restoreTasks(/* isFailover= */ true);
                     return;
                 }
@@ -187,10 +211,25 @@ record LifeOperator(LifeRegion region, LifeModel model) {
                 region.environment.recorder().note("life: printed losses that excuse nothing", loss.toString());
                 continue;
             }
+            if (loss.description().contains("can be another application's") && region.failoverCount > 1) {
+                throw new UnboundedLoss(loss);
+            }
+            if (MOVED_INPUT_WARNINGS.stream().anyMatch(loss.description()::contains) && job.forgetRemovedInputs()) {
+                region.environment
+                        .recorder()
+                        .note("life: printed losses for a removed input's position", loss.toString());
+                continue;
+            }
+            Matcher start = LOST_START.matcher(loss.description());
+            if (start.find()) {
+                region.environment.recorder().note("life: excused start positions", loss.toString());
+                job.getModel().cancelStart(start.group(1), loss.task());
+                continue;
+            }
             IntPredicate isNamed = createFilter(loss);
             if (IntStream.range(0, region.getTaskCount())
                             .filter(task -> loss.task() == Loss.ALL_TASKS || loss.task() == task)
-                            .filter(task -> model.acceptLoss(loss.kind(), task, isNamed))
+                            .filter(task -> job.getModel().acceptLoss(loss.kind(), task, isNamed))
                             .count()
                     == 0) {
                 throw new AssertionError("needless loss: " + loss);

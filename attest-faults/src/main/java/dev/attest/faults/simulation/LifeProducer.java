@@ -19,7 +19,7 @@ final class LifeProducer {
     final List<String> keys = new ArrayList<>();
 
     /** Whether some records are in transactions, which leave gaps in the offsets. */
-    final boolean usesTransactions;
+    private final boolean usesTransactions;
 
     private final Scheduler scheduler;
     private final LifeModel model;
@@ -62,6 +62,21 @@ final class LifeProducer {
         String key = original == null ? scheduler.drawElement(keys) : original.get(0);
         if (!excludedKeys.contains(key)) {
             sendRecord(cluster, topic, key, original == null ? createId(key) : original.get(1));
+        }
+    }
+
+    /** Sends records that precede a start position. None is the second retry of an ID. */
+    void sendHistory(SimulatedCluster cluster, String topic) {
+        List<List<String>> unrepeatedIds = new ArrayList<>();
+        for (long count = 10 + scheduler.drawLogUniform(150); count > 0; count--) {
+            if (unrepeatedIds.isEmpty() || scheduler.drawChance(0.7)) {
+                sendNewRecord(cluster, topic, scheduler.drawElement(keys));
+                unrepeatedIds.add(knownIds.get(knownIds.size() - 1));
+            } else {
+                List<String> original =
+                        unrepeatedIds.remove(scheduler.getRandom().nextInt(unrepeatedIds.size()));
+                sendRecord(cluster, topic, original.get(0), original.get(1));
+            }
         }
     }
 

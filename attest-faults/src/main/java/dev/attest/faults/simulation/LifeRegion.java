@@ -12,6 +12,7 @@ import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.worker.WorkerStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,8 +36,15 @@ final class LifeRegion extends SimulatedRegion {
     /** The messages of refused workers, until an operator has read them. */
     final List<String> refusals;
 
+    /** The number of failovers that the output has had, each of which restarts the offsets in its results. */
+    int failoverCount;
+
+    /** Whether the application has run on this cluster before a reset. */
+    boolean isFormerCluster;
+
     private final CurrentVersion version;
     private final FaultSchedule faults;
+    private final List<StateDisk> firstDisks;
     private final Scheduler scheduler;
 
     LifeRegion(Environment template, LifeJob job) {
@@ -50,6 +58,7 @@ final class LifeRegion extends SimulatedRegion {
         scheduler = template.scheduler();
         faults = new FaultSchedule(environment, fleet);
         fleet.machines().forEach(Machine::useStableName);
+        firstDisks = listDisks();
     }
 
     /** Applies to the workers that start from now on. */
@@ -115,6 +124,21 @@ final class LifeRegion extends SimulatedRegion {
 
     void loseDisk(Machine machine) {
         machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed()));
+    }
+
+    boolean hasReplacedDisk() {
+        return !listDisks().equals(firstDisks);
+    }
+
+    List<StateDisk> listDisks() {
+        return listMachines().stream().map(Machine::getDisk).toList();
+    }
+
+    /** Also returns true after a refusal. */
+    boolean haveWorkersJoined() {
+        return !refusals.isEmpty()
+                || fleet.listStatuses().stream().filter(WorkerStatus::hasJoined).count()
+                        == listMachines().size();
     }
 
     boolean areTasksRunning() {

@@ -7,13 +7,16 @@ import dev.attest.faults.simulation.life.LifeJob;
 import dev.attest.faults.simulation.life.LifeModel;
 import dev.attest.faults.simulation.life.PaymentsJob;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.log.Topics;
 import dev.attest.runtime.SnapshotSettings;
+import dev.attest.snapshot.StoredContext;
 import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +25,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,6 +67,7 @@ final class LifeSimulation {
             Fault.PAUSE_AFTER_TRANSITION,
             Fault.NETWORK_PARTITION,
             Fault.LEADER_OUTAGE,
+            Fault.LOST_DISK,
             Fault.CONTROL_COMPACTION);
 
     /** The workers' clocks are wrong by up to years. */
@@ -69,6 +75,9 @@ final class LifeSimulation {
 
     /** Longer than any delay of a marker. */
     private static final long MARKER_DELAY_MS = 500;
+
+    /** Longer than the faults of a step, and than the time for which an absent worker delays a change. */
+    private static final long ABSENCE_TIMEOUT_MS = 35_000;
 
     private final Scheduler scheduler;
     private final Coverage coverage = new Coverage();
@@ -80,6 +89,8 @@ final class LifeSimulation {
     private final LifeModel model;
     private final LifeProducer producer;
     private final @Nullable LifeImports imports;
+    private final boolean hasStartPosition;
+    private final List<Step> plannedSteps;
     private final List<String> steps = new ArrayList<>();
     private final List<String> inputTopics = new ArrayList<>(List.of(LifeJob.INPUT));
     private final List<String> formerClusterIds = new ArrayList<>();
@@ -120,6 +131,11 @@ final class LifeSimulation {
         long intervalMs = scheduler.drawElement(List.of(5_000L, 20_000L, 3_600_000L));
         template.bucket()
                 .setSettings(process -> new SnapshotSettings(SimulatedRegion.STORE, false, intervalMs, RETENTION_MS));
+        // No change of the workers' timing affects what is drawn here.
+        hasStartPosition = scheduler.drawChance(0.35);
+        plannedSteps = Stream.generate(() -> scheduler.drawElement(WEIGHTED_STEPS))
+                .limit(scheduler.getRandom().nextInt(4, 11))
+                .toList();
         region = new LifeRegion(template, job);
     }
 
@@ -129,10 +145,11 @@ final class LifeSimulation {
         template.bucket().setInterceptor(this::interceptCall);
         try {
             startApplication();
-            for (int count = scheduler.getRandom().nextInt(4, 11); count > 0; count--) {
-                runStep(scheduler.drawElement(WEIGHTED_STEPS));
-            }
+            plannedSteps.forEach(this::runStep);
             probeState();
+        } catch (LifeOperator.UnboundedLoss e) {
+            recorder.note(
+                    "life: ended by a printed loss: results of two failovers look like another application's", "");
         } catch (RuntimeException | AssertionError e) {
             throw new AssertionError(
                     (e instanceof AssertionError ? e.getMessage() : e.toString()) + "\n  after " + steps, e);
@@ -166,18 +183,18 @@ final class LifeSimulation {
     }
 
     private LifeOperator getOperator() {
-        return new LifeOperator(region, model);
+        return new LifeOperator(region, job);
     }
 
     private void startApplication() {
         noteStep(imports == null ? "library job" : "payments job");
-        if (scheduler.drawChance(0.35)) {
+        if (hasStartPosition) {
             noteStep("start position");
-            // A lookback whose first record of an ID is a retry is a known issue.
-            recorder.note("life: avoided: retries before the start position", "");
-            for (long count = 10 + scheduler.drawLogUniform(100); count > 0; count--) {
-                producer.sendNewRecord(region.getCluster(), LifeJob.INPUT, scheduler.drawElement(producer.keys));
-            }
+            // An ID that recurs in every window before the start is a known issue.
+            recorder.note("life: avoided: a second retry before the start position", "");
+            region.stopWorkers();
+            producer.sendHistory(region.getCluster(), LifeJob.INPUT);
+            region.runFor(MARKER_DELAY_MS);
             Instant timestamp = Instant.ofEpochMilli(producer.getEventTimeMs() + 1);
             producer.excludeLateRecords();
             if (job instanceof PaymentsJob payments) {
@@ -186,7 +203,7 @@ final class LifeSimulation {
                 counter.startAtEnd(LifeJob.INPUT);
             }
             region.setApplication(job.createApplication(region.heldInputs));
-            region.runFor(0);
+            region.startWorkers();
         }
         region.waitUntil("the first start", region::areTasksRunning);
         sendRecords(Set.of());
@@ -313,7 +330,30 @@ final class LifeSimulation {
                 Stream.concat(inputTopics.stream(), Stream.of(LifeJob.OUTPUT)).toList());
     }
 
+    /** The other workers apply the canary's window until its rollback. */
+    private void runCanary(PaymentsJob payments) {
+        noteStep("canary with a longer window");
+        checkResults();
+        long windowSeconds = 2 * payments.getWindowSeconds();
+        payments.getModel().beginDeployment(windowSeconds);
+        // A fault would restart a further worker with the canary's version.
+        region.stopFaults();
+        waitForResults();
+        region.waitUntil("every worker's start", region::haveWorkersJoined);
+        Machine canary = scheduler.drawElement(region.listMachines());
+        for (long seconds : List.of(windowSeconds, payments.getWindowSeconds())) {
+            region.setApplication(payments.createApplication(region.heldInputs, seconds));
+            region.restartWorker(canary);
+            region.waitUntil("the canary's start", region::haveWorkersJoined);
+            runLoad();
+        }
+    }
+
     private void deployVersion() {
+        if (job instanceof PaymentsJob payments && region.listMachines().size() > 1 && scheduler.drawChance(0.25)) {
+            runCanary(payments);
+            return;
+        }
         String topic = "input-" + inputTopics.size();
         inputTopics.add(topic);
         region.createTopic(topic);
@@ -346,7 +386,14 @@ final class LifeSimulation {
         region.listMachines().forEach(region::restartWorker);
         producer.sendNewRecord(region.getCluster(), LifeJob.INPUT, scheduler.drawElement(producer.keys));
         region.runFor(MARKER_DELAY_MS);
-        region.waitUntil("the deployment", () -> !region.refusals.isEmpty() || checkResults());
+        long removalTimeMs = scheduler.getMonotonicMs() + ABSENCE_TIMEOUT_MS;
+        BooleanSupplier hasEnded = () -> !region.refusals.isEmpty() || checkResults();
+        region.waitUntil("the deployment", () -> hasEnded.getAsBoolean() || scheduler.getMonotonicMs() > removalTimeMs);
+        if (!hasEnded.getAsBoolean() && region.hasReplacedDisk()) {
+            recorder.note("life: way on: upgrade remove --absent", region.describeProblems());
+            ChangingJobRun.removeAbsentWorkers(region.environment, region.fleet);
+        }
+        region.waitUntil("the deployment", hasEnded);
         if (!region.refusals.isEmpty() && job.followAdvice(region.refusals.get(0))) {
             recorder.note("life: way on: a drop instead of a rollback", region.refusals.get(0));
             region.stopWorkers();
@@ -382,12 +429,6 @@ final class LifeSimulation {
     private void addErasure(String key) {
         stopLoad();
         job.addErasure(key);
-        // A known issue: such a failover repeats the erasure by stream time, and so also deletes a late record that
-        // followed it.
-        if (imports == null || producer.usesTransactions) {
-            recorder.note("life: avoided: late records directly after an erasure", "");
-            producer.excludeLateRecords();
-        }
     }
 
     private void importRows() {
@@ -415,6 +456,7 @@ final class LifeSimulation {
 
     private void loseTopics() {
         Topics topics = region.environment.getTopics();
+        UUID changelogId = region.getChangelogId();
         boolean losesChangelog = scheduler.drawChance(0.85);
         boolean losesControl = !losesChangelog || scheduler.drawChance(0.7);
         boolean losesDisks = scheduler.drawChance(0.4);
@@ -434,6 +476,15 @@ final class LifeSimulation {
         if (losesDisks) {
             region.listMachines().forEach(region::loseDisk);
         }
+        if (isRestore
+                && losesControl
+                && job instanceof PaymentsJob payments
+                && payments.getWindowSeconds() > PaymentsJob.FIRST_WINDOW_SECONDS
+                && scheduler.drawChance(0.5)
+                && isWindowStored(changelogId, payments.getWindowSeconds())) {
+            noteStep("workers with the first window");
+            region.setApplication(payments.createApplication(region.heldInputs, PaymentsJob.FIRST_WINDOW_SECONDS));
+        }
         // A worker creates the topics.
         region.startWorkers();
         region.runFor(scheduler.getRandom().nextLong(3_000, 10_000));
@@ -450,12 +501,26 @@ final class LifeSimulation {
         }
     }
 
+    /** Until the store has a longer window, its loss looks like the rollback of a canary. */
+    private boolean isWindowStored(UUID lostChangelogId, long windowSeconds) {
+        try {
+            return StoredContext.readLatest(template.bucket().connect(null), Workload.APPLICATION_ID).stream()
+                    .filter(context -> context.changelogId().equals(lostChangelogId))
+                    .flatMap(context -> context.history().getLast().stores().values().stream())
+                    .anyMatch(store -> store.windowSeconds() == windowSeconds);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private LifeRegion getWaitingRegion() {
         if (waitingRegion == null) {
             waitingRegion = new LifeRegion(template, job);
             updateWaitingRegion(waitingRegion);
             if (!formerClusterIds.isEmpty() && scheduler.drawChance(0.7)) {
                 noteStep("cleared former cluster");
+                waitingRegion.isFormerCluster = true;
+                waitingRegion.getCluster().setStateFlag(false);
                 waitingRegion.getCluster().setClusterId(formerClusterIds.remove(formerClusterIds.size() - 1));
             }
         }
@@ -482,6 +547,16 @@ final class LifeSimulation {
     private void failOver() {
         LifeRegion target = getWaitingRegion();
         noteStep("failover");
+        // The manual's steps of a failback include a snapshot, since the cleared cluster's own ones could be the
+        // newest.
+        if (target.isFormerCluster
+                && snapshotDirectories.stream()
+                                .filter(directory -> directory.contains(
+                                        region.getChangelogId().toString()))
+                                .count()
+                        < taskCount) {
+            takeSnapshot();
+        }
         updateWaitingRegion(target);
         runLoad();
         target.waitUntil("the waiting region's first start", target::areTasksRunning);
@@ -500,6 +575,7 @@ final class LifeSimulation {
             }
         }
         formerClusterIds.add(region.getCluster().describeTopics(List.of()).clusterId());
+        target.failoverCount = region.failoverCount + 1;
         region = target;
         waitingRegion = null;
         region.runFor(scheduler.getRandom().nextLong(3_000, 10_000));

@@ -103,7 +103,11 @@ final class VersionedRegion {
         }
         for (Feature feature : selected) {
             switch (feature) {
-                case SECOND_INPUT -> builder.addInput(REFUNDS, features.contains(Feature.HELD_INPUT) ? InputMode.HELD : InputMode.MERGED, counter);
+                case SECOND_INPUT ->
+                    builder.addInput(
+                            REFUNDS,
+                            features.contains(Feature.HELD_INPUT) ? InputMode.HELD : InputMode.MERGED,
+                            counter);
                 case SECOND_INPUT_FROM_END -> builder.addInput(REFUNDS, counter).startAt(StartPosition.END);
                 case DROPPED_STORE -> builder.dropStore("extra");
                 case DROPPED_STAGE -> builder.dropTopic(STAGE);

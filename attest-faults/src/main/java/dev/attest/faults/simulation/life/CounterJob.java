@@ -109,6 +109,12 @@ public final class CounterJob implements LifeJob {
         rolledBackInputs.clear();
     }
 
+    @Override
+    public boolean forgetRemovedInputs() {
+        rolledBackInputs.clear();
+        return model.hasRemovedInput();
+    }
+
     private void setVersion(CounterVersion next) {
         version = next;
         model.addVersion(next);

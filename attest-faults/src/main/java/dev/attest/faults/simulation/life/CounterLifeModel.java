@@ -49,12 +49,14 @@ public final class CounterLifeModel extends LifeModel {
         excuses.add(new Excuse(kind, task, isNamed, getRecords().size()));
         return switch (kind) {
             case REPEATED_RESULTS, UNVERIFIED_RESULTS -> true;
-            case INCOMPLETE_STATE ->
-                versions.stream()
-                        .anyMatch(
-                                version -> !versions.get(getVersion()).inputs().containsAll(version.inputs()));
+            case INCOMPLETE_STATE -> hasRemovedInput();
             default -> false;
         };
+    }
+
+    boolean hasRemovedInput() {
+        return versions.stream()
+                .anyMatch(version -> !versions.get(getVersion()).inputs().containsAll(version.inputs()));
     }
 
     @Override

@@ -25,6 +25,11 @@ public interface LifeJob {
         getModel().addErasure(key);
     }
 
+    /** Lets no later version add a removed input again. Returns false if the job has never removed one. */
+    default boolean forgetRemovedInputs() {
+        return false;
+    }
+
     /** Notes that all workers have the current version. */
     default void endDeployment() {}
 

@@ -7,6 +7,7 @@ import dev.attest.faults.simulation.invariant.Invariant;
 import dev.attest.plan.Loss;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,7 @@ public abstract class LifeModel {
     private final List<SentRecord> records = new ArrayList<>();
     private final Map<String, Integer> erasureCounts = new HashMap<>();
     private final Map<String, Integer> startNumbers = new HashMap<>();
+    private final Set<Map.Entry<String, Integer>> cancelledStarts = new HashSet<>();
     private final List<List<Result>> resultsByTask = new ArrayList<>();
 
     /** {@code version} is the index of the latest deployment when the result was first seen. */
@@ -72,8 +74,14 @@ public abstract class LifeModel {
         startNumbers.put(topic, records.size());
     }
 
+    /** A printed loss lets {@code task} process the records of {@code topic} from before its start. */
+    public void cancelStart(String topic, int task) {
+        cancelledStarts.add(Map.entry(topic, task));
+    }
+
     boolean precedesStart(SentRecord record) {
-        return record.number() < startNumbers.getOrDefault(record.topic(), 0);
+        return record.number() < startNumbers.getOrDefault(record.topic(), 0)
+                && !cancelledStarts.contains(Map.entry(record.topic(), getTask(record.key())));
     }
 
     public int getTask(String key) {

@@ -117,15 +117,16 @@ public final class PaymentsLifeModel extends LifeModel {
         if (kind != Loss.Kind.INCOMPLETE_STATE) {
             return kind == Loss.Kind.MISSING_IMPORTS && hasDoubtedImport;
         }
-        // A replay decides otherwise only for an ID of a lost import, or for a retry before a longer window.
+        // A replay decides otherwise only for an ID of a lost import, or for one that has had a shorter window.
         boolean hasLongerWindow = false;
-        Set<List<String>> earlierIds = new HashSet<>();
+        Map<List<String>, Integer> firstNumbers = new HashMap<>();
+        imports.forEach((id, imported) -> firstNumbers.put(id, imported.firstNumber));
         for (SentRecord record : getRecords()) {
             List<String> id = List.of(record.key(), record.id());
             Imported imported = imports.get(id);
-            boolean isRetry = !earlierIds.add(id) || imported != null;
-            if (isRetry && getTask(record.key()) == task && isNamed.test(record.number())) {
-                boolean hasShorterWindow = getMinWindowSeconds(record) < maxWindowsSeconds.get(getVersion());
+            Integer firstNumber = firstNumbers.putIfAbsent(id, record.number());
+            if (firstNumber != null && getTask(record.key()) == task && isNamed.test(record.number())) {
+                boolean hasShorterWindow = getMinWindowSeconds(firstNumber) < maxWindowsSeconds.get(getVersion());
                 hasLongerWindow |= hasShorterWindow;
                 if (hasShorterWindow || (imported != null && imported.certainNumber == Integer.MAX_VALUE)) {
                     excusedIds.add(new ExcusedId(record.key(), record.id(), countResults(task)));
@@ -135,9 +136,8 @@ public final class PaymentsLifeModel extends LifeModel {
         return hasDoubtedImport || hasLongerWindow;
     }
 
-    private long getMinWindowSeconds(SentRecord record) {
-        return Objects.requireNonNull(minWindowsSeconds.floorEntry(record.number()))
-                .getValue();
+    private long getMinWindowSeconds(int number) {
+        return Objects.requireNonNull(minWindowsSeconds.floorEntry(number)).getValue();
     }
 
     @Override
@@ -189,12 +189,15 @@ public final class PaymentsLifeModel extends LifeModel {
 
         private void advanceTime(SentRecord record) {
             timeSeconds = Math.max(timeSeconds, record.timestampMs() / 1000);
-            retainedSeconds = Math.max(retainedSeconds, timeSeconds - getMinWindowSeconds(record));
+            retainedSeconds = Math.max(retainedSeconds, timeSeconds - getMinWindowSeconds(record.number()));
         }
 
         void readLookback(SentRecord record) {
             advanceTime(record);
-            stamps.put(List.of(record.key(), record.id()), new Stamp(timeSeconds, record.number()));
+            stamps.merge(
+                    List.of(record.key(), record.id()),
+                    new Stamp(timeSeconds, record.number()),
+                    (old, next) -> old.seconds < retainedSeconds ? next : old);
         }
 
         void checkResult(Result result) {

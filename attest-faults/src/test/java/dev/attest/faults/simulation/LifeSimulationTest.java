@@ -1,0 +1,30 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LifeSimulationTest {
+    @Test
+    void eachStepIsExactOrHasAWayOn() {
+        Campaign.Result result = Campaign.runCampaign("--life", "--seeds=10");
+
+        assertThat(result.failures())
+                .as("failures by seed. Replay one with: attest-faults/simulate --life --seed SEED")
+                .isEmpty();
+        assertThat(result.coverage().getCounts())
+                .containsKeys(
+                        "life: payments job",
+                        "life: library job",
+                        "life: start position",
+                        "life: erasure",
+                        "life: growth",
+                        "life: blocked snapshots",
+                        "life: failover",
+                        "life: duplicates",
+                        "life: expired IDs",
+                        "life: excused repeats",
+                        "command: restore",
+                        "crash with a running task");
+    }
+}
