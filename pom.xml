@@ -269,8 +269,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <!-- One JVM for every 4 cores, and at least one. -->
-            <forkCount>0.25C</forkCount>
+            <!-- One JVM for every 2 cores, and at least one. -->
+            <forkCount>0.5C</forkCount>
           </configuration>
         </plugin>
         <plugin>

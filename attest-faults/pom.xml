@@ -9,6 +9,10 @@
   <artifactId>attest-faults</artifactId>
   <description>The seeded simulation and the fault tests on real processes.</description>
 
+  <properties>
+    <excluded.tags>large</excluded.tags>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.attest</groupId>
@@ -175,8 +179,13 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Each fork runs its own brokers and workers: two forks for every 5 cores, and at least one. -->
-          <forkCount>0.4C</forkCount>
+          <!-- Each fork runs its own brokers and workers: one fork for every 2 cores, and at least one. -->
+          <forkCount>0.5C</forkCount>
+          <excludedGroups>${excluded.tags}</excludedGroups>
+          <!-- Halves the CPU time of each command that a test runs. -->
+          <environmentVariables>
+            <JAVA_OPTS>-XX:TieredStopAtLevel=1</JAVA_OPTS>
+          </environmentVariables>
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>integration</runOrderStatisticsFileChecksum>
           <argLine>-Xmx1g</argLine>
@@ -195,4 +204,14 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Adds the classes that are marked @Large. -->
+    <profile>
+      <id>large</id>
+      <properties>
+        <excluded.tags />
+      </properties>
+    </profile>
+  </profiles>
 </project>

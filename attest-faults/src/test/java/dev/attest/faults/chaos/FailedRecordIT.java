@@ -16,6 +16,7 @@ import dev.attest.api.Topic;
 import dev.attest.api.TransientException;
 import dev.attest.config.AttestConfig;
 import dev.attest.faults.KnownBug;
+import dev.attest.faults.Large;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.Transactions;
 import dev.attest.harness.cluster.BrokerOptions;
@@ -59,6 +60,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator resolves failed records with {@code attest recover}, while the worker keeps running. */
+@Large
 class FailedRecordIT {
     @TempDir
     static Path directory;

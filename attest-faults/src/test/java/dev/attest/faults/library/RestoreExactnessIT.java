@@ -3,6 +3,7 @@ package dev.attest.faults.library;
 import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.Large;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cut-over that names no consumer group exits with 0 only for an exact state. */
+@Large
 class RestoreExactnessIT {
     private static final String ID_HEADER = "merchant_id,payment_id,timestamp_ms\n";
 

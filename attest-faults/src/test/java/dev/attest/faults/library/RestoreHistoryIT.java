@@ -4,6 +4,7 @@ import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.faults.Large;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A restore continues the history that its backup reflects, or is refused. */
+@Large
 class RestoreHistoryIT {
 
     @TempDir

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.api.Partitioner;
+import dev.attest.faults.Large;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.Transactions;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A restore gives the exact state, or is refused with a way on. */
+@Large
 class RestoreIT {
     @TempDir
     static Path directory;

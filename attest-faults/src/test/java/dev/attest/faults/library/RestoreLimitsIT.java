@@ -4,6 +4,7 @@ import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.faults.Large;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.migration.ApplicationTasks;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Imports and restores with incomplete evidence. A fix of a known bug can also be a refusal. */
+@Large
 class RestoreLimitsIT {
     private static final String ID_HEADER = "merchant_id,payment_id,timestamp_ms\n";
 

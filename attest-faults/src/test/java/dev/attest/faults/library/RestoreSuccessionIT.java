@@ -3,6 +3,7 @@ package dev.attest.faults.library;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.faults.Large;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applications that replace each other repeat no result and omit no import. */
+@Large
 class RestoreSuccessionIT {
     @TempDir
     static Path directory;

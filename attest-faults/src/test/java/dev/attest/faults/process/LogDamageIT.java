@@ -2,6 +2,7 @@ package dev.attest.faults.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.Large;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When the log itself is damaged, workers halt, keep their files and name the cause, and the runbook's steps work. */
+@Large
 class LogDamageIT {
     private static final int PARTITION_COUNT = 2;
     private static final int EVENT_COUNT = 4_000;
