@@ -16,6 +16,11 @@ Where the order stays in doubt, the plan prints a loss: a tombstone without tail
 
 **Wrong guess.** The first design kept stream time as an upper limit in every case. A record that the task rejects does not advance stream time, so a later timestamp does not prove that it has followed the erasure. The limit now applies only if the tail is not found.
 
+**A model tester's two finds** on the code before this fix needed more.
+
+- An erasure came too early if an earlier record had a timestamp two hours ahead, or was another producer's on the second cluster: the search ended at the first later timestamp, and counted that producer's records as the first cluster's. It now counts only the mirror's, passes other records within the tail, and without tails takes the last early record instead of the first late one. Another producer's record of the erased merchant between the mirror's is a printed loss. Test: `laterTimestampBeforeTheErasureDoesNotAdvanceIt`.
+- A withdrawn takeover undid the first region's erasure, because the second had overwritten its object. Each changelog now has its own, and a restore prefers the one with the snapshot's topics. Test: `withdrawnTakeoverKeepsTheErasureOfTheFirstRegion`.
+
 **Cost.** One read of each input partition for each position of an erasure, before its confirmation, and about 1 kB a partition in each stored tombstone. Not timed.
 
 **Tests.** `FailoverErasureTest`: `latePaymentWithoutAMirroredResultSurvivesAfterTransactions`, `latePaymentOnTheSecondClusterSurvives` and `latePaymentAfterATombstoneWithoutTailsIsAPrintedLoss`. `StateContextTest`: `failoverOfALibraryJobKeepsALateRecordThatHasFollowedAnErasure` and `restoreKeepsALateRecordOfARecreatedInputAfterAnErasure`.

@@ -2,6 +2,7 @@ package dev.attest.recovery;
 
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
+import dev.attest.program.Erasure;
 import dev.attest.snapshot.RecordTail;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -24,6 +26,7 @@ final class ErasureSearch {
     private final DamagedLog log;
     private final TopicPartition input;
     private final Set<Long> mirrorIds;
+    private final boolean isKeyedBySubject;
     private final NavigableMap<Long, Long> skippedEnds = new TreeMap<>();
 
     private long startOffset;
@@ -47,6 +50,7 @@ final class ErasureSearch {
         this.startOffset = startOffset;
         this.stateTimeMs = stateTimeMs;
         this.mirrorIds = mirrorIds;
+        isKeyedBySubject = TaskResults.findFormat(log) != null;
         skipped.forEach(range -> skippedEnds.put(range.start(), range.end()));
     }
 
@@ -55,32 +59,35 @@ final class ErasureSearch {
      *
      * @param sourceDistance its distance in the former topic from the previous erasure or the start, or {@link #UNKNOWN}
      */
-    long findOffset(long sourceDistance, long streamTimeMs, Optional<RecordTail> tail) {
+    long findOffset(long sourceDistance, Erasure tombstone, Optional<RecordTail> tail) {
         if (sourceDistance != 0) {
             OffsetRange retained = InputProbe.getOffsets(log, input);
             startOffset = Math.max(startOffset, retained.start());
             long endOffset = sourceDistance == UNKNOWN || mirrorIds.isEmpty()
                     ? retained.end()
-                    : passRecords(sourceDistance, retained.end());
+                    : passMirroredRecords(sourceDistance, retained.end());
             OptionalLong found = tail.map(
                             records -> new TailSearch(log, input, new OffsetRange(retained.start(), endOffset), records)
                                     .findEndOffset())
                     .orElse(OptionalLong.empty());
-            startOffset = found.isPresent()
-                    ? Math.max(startOffset, found.getAsLong())
-                    : tail.isPresent()
-                            ? passEarlierRecords(tail.get(), sourceDistance, streamTimeMs, endOffset)
-                            : passEarlierTimes(streamTimeMs, endOffset);
+            if (found.isEmpty() && tail.isPresent()) {
+                found = passEarlierRecords(tombstone, tail.get(), sourceDistance, endOffset);
+            }
+            long offset = Math.max(startOffset, found.orElseGet(() -> passEarlierTimes(tombstone, endOffset)));
+            checkOtherProducers(tombstone, offset, tail);
+            startOffset = offset;
         }
-        stateTimeMs = Math.max(stateTimeMs, streamTimeMs);
+        stateTimeMs = Math.max(stateTimeMs, tombstone.streamTimeMs());
         return startOffset;
     }
 
     /** Markers and aborted records also take offsets in the former topic, so {@code count} is only an upper limit. */
-    private long passRecords(long count, long endOffset) {
+    private long passMirroredRecords(long count, long endOffset) {
+        ProducerIds producers = new ProducerIds(log, input);
+        long passedCount = 0;
         try (RecordScanner records = new RecordScanner(log, input, startOffset, endOffset)) {
-            for (long index = 0; advance(records); index++) {
-                if (index == count) {
+            while (advance(records)) {
+                if (isMirror(producers, records.getOffset()) && passedCount++ == count) {
                     return records.getOffset();
                 }
             }
@@ -88,48 +95,107 @@ final class ErasureSearch {
         return endOffset;
     }
 
-    /** Handles a partition that does not have {@code tail} exactly once. */
-    private long passEarlierRecords(RecordTail tail, long sourceDistance, long streamTimeMs, long endOffset) {
+    /**
+     * Handles a partition that ends before {@code tail} does, or has other producers' records within it. Returns nothing if the mirror
+     * has changed its records.
+     */
+    private OptionalLong passEarlierRecords(Erasure tombstone, RecordTail tail, long sourceDistance, long endOffset) {
+        ProducerIds producers = new ProducerIds(log, input);
         Set<Long> hashes = new HashSet<>(tail.hashes());
-        ProducerIds producers = new ProducerIds(log, input);
+        int lastIndex = tail.hashes().size() - 1;
         boolean isWithinTail = sourceDistance != UNKNOWN && sourceDistance <= tail.endOffset() - tail.startOffset();
+        long offset = startOffset;
         try (RecordScanner records = new RecordScanner(log, input, startOffset, endOffset)) {
             while (advance(records)) {
-                long contentHash = RecordTail.hashContent(records.getRecords(), records.getIndex());
-                long timestampMs = records.getRecords().getTimestamp(records.getIndex());
-                if (hashes.contains(RecordTail.addTimestamp(contentHash, timestampMs))
-                        || hashes.contains(RecordTail.addTimestamp(contentHash, RecordTail.NO_TIMESTAMP))) {
+                ConsumerRecord<byte[], byte[]> record = records.copyRecord();
+                if (isInTail(records, hashes)) {
                     isWithinTail = true;
-                    isCertain &= !tail.matchesRecord(tail.hashes().size() - 1, contentHash, timestampMs);
-                } else if (isWithinTail || mirrorIds.isEmpty() || timestampMs > streamTimeMs) {
-                    return records.getOffset();
-                } else if (!isMirror(producers, records.getOffset())) {
+                    offset = record.offset() + 1;
+                    if (tail.matchesRecord(lastIndex, hashContent(records), record.timestamp())) {
+                        isCertain &= tail.hashes().indexOf(tail.hashes().get(lastIndex)) == lastIndex;
+                        return OptionalLong.of(offset);
+                    }
+                } else if (mirrorIds.isEmpty()) {
+                    break;
+                } else if (!isMirror(producers, record.offset())) {
                     // The mirror can have had another producer ID.
-                    isCertain = false;
-                    return records.getOffset();
+                    isCertain &= isWithinTail
+                            || record.timestamp() > tombstone.streamTimeMs()
+                            || !mayBeOfSubject(record, tombstone);
+                } else if (isWithinTail) {
+                    return OptionalLong.empty();
+                } else {
+                    offset = record.offset() + 1;
                 }
             }
         }
-        return endOffset;
+        return mirrorIds.isEmpty()
+                        || endOffset >= InputProbe.getOffsets(log, input).end()
+                ? OptionalLong.of(offset)
+                : OptionalLong.empty();
     }
 
-    /** The records up to the one that has given the erasure its stream time precede it. A later one with an earlier timestamp can do either. */
-    private long passEarlierTimes(long streamTimeMs, long endOffset) {
+    /** The records up to the one that has given the erasure its stream time precede it. A late one after that can also follow it. */
+    private long passEarlierTimes(Erasure tombstone, long endOffset) {
         ProducerIds producers = new ProducerIds(log, input);
+        boolean hasReachedTime = stateTimeMs >= tombstone.streamTimeMs();
+        boolean hasDoubtfulRecord = false;
+        long offset = startOffset;
         try (RecordScanner records = new RecordScanner(log, input, startOffset, endOffset)) {
             while (advance(records)) {
-                long timestampMs = records.getRecords().getTimestamp(records.getIndex());
-                if (timestampMs > streamTimeMs) {
-                    return records.getOffset();
+                ConsumerRecord<byte[], byte[]> record = records.copyRecord();
+                boolean isEarly = record.timestamp() <= tombstone.streamTimeMs();
+                if (mirrorIds.isEmpty() && !isEarly) {
+                    break;
+                } else if (!isMirror(producers, record.offset())) {
+                    isCertain &= !isEarly || !mayBeOfSubject(record, tombstone);
+                    continue;
                 }
-                isCertain &= stateTimeMs < streamTimeMs && isMirror(producers, records.getOffset());
-                if (mirrorIds.isEmpty()) {
-                    return records.getOffset();
+                hasDoubtfulRecord |= hasReachedTime && mayBeOfSubject(record, tombstone);
+                hasReachedTime |= record.timestamp() == tombstone.streamTimeMs();
+                if (isEarly) {
+                    isCertain &= !hasDoubtfulRecord;
+                    offset = record.offset() + 1;
                 }
-                stateTimeMs = Math.max(stateTimeMs, timestampMs);
             }
         }
-        return endOffset;
+        return offset;
+    }
+
+    /** One offset cannot keep another producer's record of the subject that lies between the mirror's. */
+    private void checkOtherProducers(Erasure tombstone, long endOffset, Optional<RecordTail> tail) {
+        ProducerIds producers = new ProducerIds(log, input);
+        Set<Long> hashes = new HashSet<>(tail.map(RecordTail::hashes).orElse(List.of()));
+        try (RecordScanner records = new RecordScanner(log, input, startOffset, endOffset)) {
+            while (isCertain && !mirrorIds.isEmpty() && advance(records)) {
+                isCertain = isMirror(producers, records.getOffset())
+                        || isInTail(records, hashes)
+                        || !mayBeOfSubject(records.copyRecord(), tombstone);
+            }
+        }
+    }
+
+    private static long hashContent(RecordScanner records) {
+        return RecordTail.hashContent(records.getRecords(), records.getIndex());
+    }
+
+    private static boolean isInTail(RecordScanner records, Set<Long> hashes) {
+        long contentHash = hashContent(records);
+        return hashes.contains(RecordTail.addTimestamp(
+                        contentHash, records.getRecords().getTimestamp(records.getIndex())))
+                || hashes.contains(RecordTail.addTimestamp(contentHash, RecordTail.NO_TIMESTAMP));
+    }
+
+    /** Only in the payments job is the subject known to be the record's key. */
+    private boolean mayBeOfSubject(ConsumerRecord<byte[], byte[]> record, Erasure tombstone) {
+        return !isKeyedBySubject
+                || (record.key() != null
+                        && Erasure.hashSubject(
+                                        tombstone
+                                                .applicationId()
+                                                .orElse(log.getTopics().applicationId()),
+                                        record.key())
+                                .equals(tombstone.subjectHash()));
     }
 
     private boolean isMirror(ProducerIds producers, long offset) {
@@ -155,7 +221,7 @@ final class ErasureSearch {
                         Loss.Kind.INCOMPLETE_STATE,
                         log.getTask(input),
                         List.of(),
-                        "nothing shows whether some late records of " + input
+                        "nothing shows whether some records of " + input
                                 + " have preceded an erasure that the task repeats. It can delete later entries of its subject, or keep"
                                 + " earlier ones. Compare the erased subjects' results afterwards"));
     }

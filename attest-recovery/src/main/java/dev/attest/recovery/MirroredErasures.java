@@ -67,8 +67,13 @@ final class MirroredErasures {
                             getSnapshotTopicId(input),
                             FormerPositions.getOffset(snapshotProgress, InputNames.formatName(input, task))));
         });
-        erasures.stream()
-                .filter(erasure -> erasure.partition() == task && followsSnapshot(erasure.tombstone()))
+        StoredErasure.selectDistinct(
+                        erasures.stream()
+                                .filter(erasure -> erasure.partition() == task)
+                                .toList(),
+                        this::hasSnapshotTopics)
+                .stream()
+                .filter(erasure -> followsSnapshot(erasure.tombstone()))
                 .sorted(Comparator.comparing((StoredErasure erasure) -> !hasSnapshotTopics(erasure.tombstone()))
                         .thenComparingLong(erasure -> erasure.tombstone().streamTimeMs())
                         .thenComparingLong(erasure -> offsets.keySet().stream()
@@ -182,7 +187,7 @@ final class MirroredErasures {
                 position.topicId().equals(previous.topicId())
                         ? Math.max(0, position.offset() - previous.offset())
                         : ErasureSearch.UNKNOWN,
-                erasure.tombstone().streamTimeMs(),
+                erasure.tombstone(),
                 erasure.findTail(input));
     }
 

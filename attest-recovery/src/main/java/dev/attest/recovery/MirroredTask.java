@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.Agreement;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.execution.ReplayExpectation;
@@ -11,6 +12,7 @@ import dev.attest.snapshot.StoredErasure;
 import dev.attest.snapshot.StoredSnapshot;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import dev.attest.store.StoreDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -122,6 +124,7 @@ final class MirroredTask {
         }
         losses.addAll(erasures.locateRemaining(
                 log, selected.getWriters(), pairing == null ? Map.of() : pairing.skippedRanges()));
+        checkWindows(log);
         List<TopicPartition> expired = Stream.concat(selected.listInputs().stream(), outputs.stream())
                 .filter(selected::mayLackLaterRecords)
                 .toList();
@@ -133,6 +136,23 @@ final class MirroredTask {
                             + " Pass a current copy of the store if there is one");
         }
         inputRanges.forEach((input, range) -> checkWriters(selected, input, range.start()));
+    }
+
+    /** Nothing shows which results since the snapshot have had its shorter window.  */
+    private void checkWindows(DamagedLog log) {
+        Agreement agreement = Objects.requireNonNull(log.getControl().getAgreement());
+        boolean hasLaterResults = pairing != null && pairing.digest().count() + pairing.importedCount() > 0;
+        for (StoreDefinition store : CopySource.Copy.fromSnapshot(snapshot).listOwnStores()) {
+            if (hasLaterResults
+                    && store.windowSeconds() > 0
+                    && agreement.getDefinition().getWindowSeconds(store) > store.windowSeconds()) {
+                addLoss(
+                        Loss.Kind.INCOMPLETE_STATE,
+                        "snapshot " + snapshot.entry().number() + " has a window of " + store.windowSeconds()
+                                + " s, and the workers a longer one. IDs that have expired since then count again. One that"
+                                + " was reused can keep its first time, so a late retry of it is accepted");
+            }
+        }
     }
 
     /** Checks the records that get no new result: those before {@code position}, the replayed and the skipped ones. */

@@ -5,6 +5,7 @@ import dev.attest.control.RecoveryState.StateSource;
 import dev.attest.log.InputNames;
 import dev.attest.program.Erasure;
 import dev.attest.snapshot.RecordTail;
+import dev.attest.snapshot.StoredErasure;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,8 @@ final class MovedErasures {
     private final ResultPolicy policy;
     private final Map<String, Successor> moves = new TreeMap<>();
     private final Map<UUID, Erasure> moved = new LinkedHashMap<>();
+
+    private @Nullable Map<UUID, List<StoredErasure>> stored;
 
     MovedErasures(DamagedLog log, int task, ResultPolicy policy) {
         this.log = log;
@@ -97,7 +101,7 @@ final class MovedErasures {
                 search = search == null ? createSearch(input, successor, target) : search;
                 offset = search.findOffset(
                         isComparable ? position.offset() - state.offset() : ErasureSearch.UNKNOWN,
-                        tombstone.streamTimeMs(),
+                        tombstone,
                         findTail(tombstone, input));
             }
             state = position;
@@ -149,8 +153,14 @@ final class MovedErasures {
     }
 
     private Optional<RecordTail> findTail(Erasure tombstone, TopicPartition input) {
-        return new RecordedStores(log, List.of(), policy)
-                .findErasure(tombstone.id(), task)
-                .flatMap(stored -> stored.findTail(input));
+        if (stored == null) {
+            stored = new RecordedStores(log, List.of(), policy)
+                    .listErasures(task).stream()
+                            .collect(Collectors.groupingBy(
+                                    erasure -> erasure.tombstone().id()));
+        }
+        return stored.getOrDefault(tombstone.id(), List.of()).stream()
+                .flatMap(erasure -> erasure.findTail(input).stream())
+                .findFirst();
     }
 }

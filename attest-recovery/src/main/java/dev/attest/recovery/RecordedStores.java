@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -135,17 +134,18 @@ final class RecordedStores {
         }
     }
 
-    /** Returns nothing if no store that can be read has that tombstone. Blocks. */
-    Optional<StoredErasure> findErasure(UUID id, int task) {
+    /** Returns the tombstones of {@code task} in those stores that can be read. Blocks. */
+    List<StoredErasure> listErasures(int task) {
+        List<StoredErasure> found = new ArrayList<>();
         for (String uri : uris) {
             try {
-                return Optional.of(StoredErasure.readErasure(
-                        service.getStore(URI.create(uri)), log.getTopics().applicationId(), id, task));
+                found.addAll(StoredErasure.readTask(
+                        service.getStore(URI.create(uri)), log.getTopics().applicationId(), task));
             } catch (IOException | IllegalArgumentException e) {
-                log.printLine("Cannot read the erasure " + id + " in " + uri + ": " + e.getMessage());
+                log.printLine("Cannot read the erasures in " + uri + ": " + e.getMessage());
             }
         }
-        return Optional.empty();
+        return found;
     }
 
     /** Adds a loss for each store that cannot be read. */

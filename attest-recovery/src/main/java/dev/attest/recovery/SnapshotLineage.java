@@ -330,7 +330,14 @@ final class SnapshotLineage {
     /** Adds a step that copies those {@code erasures} of {@code tasks} that the control topic lacks. */
     static void addTombstones(DamagedLog log, List<StoredErasure> erasures, List<Integer> tasks) {
         Set<Integer> partitions = Set.copyOf(tasks);
-        List<StoredErasure> missing = erasures.stream()
+        Set<UUID> topicIds = log.getDescription().topics().values().stream()
+                .map(topic -> topic.id())
+                .collect(Collectors.toSet());
+        List<StoredErasure> missing = StoredErasure.selectDistinct(
+                        erasures,
+                        tombstone -> tombstone.positions().values().stream()
+                                .anyMatch(position -> topicIds.contains(position.topicId())))
+                .stream()
                 .filter(erasure -> partitions.contains(erasure.partition())
                         && !log.getControl()
                                 .getErasures()

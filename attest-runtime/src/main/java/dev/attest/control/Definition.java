@@ -136,7 +136,7 @@ public record Definition(
     }
 
     /** Returns the window of the store that has the name and kind of {@code store}, or 0. */
-    long getWindowSeconds(StoreDefinition store) {
+    public long getWindowSeconds(StoreDefinition store) {
         StoreDefinition own = stores.get(store.name());
         return own != null && own.kind() == store.kind() ? own.windowSeconds() : 0;
     }

@@ -242,7 +242,18 @@ public final class SnapshotWriter implements AutoCloseable {
                 && savedCommit != null
                 && ((isStarting(savedCommit.progress())
                                 && !isStarting(last.header().progress()))
-                        || !ControlAttributes.hasEqualDefinitions(savedCommit, last.header()));
+                        || !ControlAttributes.hasEqualDefinitions(savedCommit, last.header())
+                        || hasShorterWindow(savedCommit));
+    }
+
+    private boolean hasShorterWindow(CommitHeader saved) {
+        var extension = saved.extension();
+        return extension != null
+                && extension.schema().stores().stream()
+                        .anyMatch(earlier -> earlier.windowSeconds() > 0
+                                && store.listStores().stream()
+                                        .anyMatch(current -> current.name().equals(earlier.name())
+                                                && current.windowSeconds() > earlier.windowSeconds()));
     }
 
     private static boolean isStarting(InputProgress progress) {

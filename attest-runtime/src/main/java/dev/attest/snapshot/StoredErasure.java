@@ -10,12 +10,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -31,15 +37,31 @@ public record StoredErasure(
         List<UUID> replacedChangelogs,
         Optional<SortedMap<String, RecordTail>> tails) {
     private static final RecordCodec<StoredErasure> CODEC = new RecordCodec<>(StoredErasure.class);
-    private static final Pattern NAME = Pattern.compile(StoredTask.CHANGELOG_ID_PATTERN + "-\\d+");
+    private static final Pattern NAME = Pattern.compile(
+            StoredTask.CHANGELOG_ID_PATTERN + "-(?<partition>\\d+)(-" + StoredTask.CHANGELOG_ID_PATTERN + ")?");
     private static final int MAX_BYTES = 16 << 20;
 
     private static String formatPrefix(String applicationId) {
         return applicationId + "/erasures/";
     }
 
-    private static String formatKey(String applicationId, UUID id, int partition) {
-        return formatPrefix(applicationId) + id + "-" + partition;
+    /** Each changelog has its own object, because its history can be withdrawn. The key of release 0.4.0 ends with the partition. */
+    private String formatKey(String applicationId) {
+        return formatPrefix(applicationId) + tombstone.id() + "-" + partition + "-" + changelogId;
+    }
+
+    /** Returns one object for each tombstone in {@code erasures}: one that is {@code preferred} and has tails, as far as there is one. */
+    public static List<StoredErasure> selectDistinct(List<StoredErasure> erasures, Predicate<Erasure> preferred) {
+        Comparator<StoredErasure> order = Comparator.comparing(
+                        (StoredErasure erasure) -> preferred.test(erasure.tombstone))
+                .thenComparing(erasure -> erasure.tails.isPresent());
+        return List.copyOf(erasures.stream()
+                .collect(Collectors.toMap(
+                        erasure -> List.of(erasure.tombstone.id(), erasure.partition),
+                        erasure -> erasure,
+                        BinaryOperator.maxBy(order),
+                        LinkedHashMap::new))
+                .values());
     }
 
     /** Returns the records that precede the erasure in {@code input}, if any are known. */
@@ -52,7 +74,7 @@ public record StoredErasure(
     public CompletableFuture<?> writeTo(SnapshotService snapshots, URI uri, String applicationId) {
         return snapshots.createJob().runStep(() -> {
             ObjectStore store = snapshots.getStore(uri);
-            String key = formatKey(applicationId, tombstone.id(), partition);
+            String key = formatKey(applicationId);
             if (tails.isPresent() || !hasObject(store, key)) {
                 store.putObject(key, ObjectContent.fromBytes(CODEC.encode(this)));
             }
@@ -69,22 +91,27 @@ public record StoredErasure(
         }
     }
 
-    /** Reads the tombstone {@code id} of task {@code partition}. Blocks. */
-    public static StoredErasure readErasure(ObjectStore store, String applicationId, UUID id, int partition)
-            throws IOException {
-        return readObject(store, formatKey(applicationId, id, partition));
-    }
-
     /**
      * Ignores other objects, such as a directory marker or an interrupted upload. Blocks.
      *
      * @throws SnapshotDamageException if a tombstone is damaged
      */
     public static List<StoredErasure> readAll(ObjectStore store, String applicationId) throws IOException {
+        return readMatches(store, applicationId, partition -> true);
+    }
+
+    /** Like {@link #readAll}, for one task. */
+    public static List<StoredErasure> readTask(ObjectStore store, String applicationId, int task) throws IOException {
+        return readMatches(store, applicationId, Integer.toString(task)::equals);
+    }
+
+    private static List<StoredErasure> readMatches(
+            ObjectStore store, String applicationId, Predicate<String> isSelectedPartition) throws IOException {
         List<StoredErasure> erasures = new ArrayList<>();
         String prefix = formatPrefix(applicationId);
         for (String key : store.listObjects(prefix).keySet()) {
-            if (NAME.matcher(key.substring(prefix.length())).matches()) {
+            Matcher name = NAME.matcher(key.substring(prefix.length()));
+            if (name.matches() && isSelectedPartition.test(name.group("partition"))) {
                 erasures.add(readObject(store, key));
             }
         }

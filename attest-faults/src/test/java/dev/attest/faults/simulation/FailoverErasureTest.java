@@ -113,8 +113,12 @@ class FailoverErasureTest extends RegionTestBase {
         assertThat(readNextResult("EUR")).contains("\"total_minor\":5,");
 
         assertThat(StoredErasure.readAll(run.bucket.connect(null), "app"))
-                .hasSize(2)
-                .allMatch(erasure -> erasure.changelogId().equals(run.target.getChangelogId()));
+                .extracting(StoredErasure::changelogId)
+                .containsExactlyInAnyOrder(
+                        run.source.getChangelogId(),
+                        run.source.getChangelogId(),
+                        run.target.getChangelogId(),
+                        run.target.getChangelogId());
     }
 
     /** The markers make the source's offsets too high a limit for the records before the erasure. */
@@ -156,18 +160,74 @@ class FailoverErasureTest extends RegionTestBase {
     void latePaymentAfterATombstoneWithoutTailsIsAPrintedLoss() throws IOException {
         eraseBetweenLatePayments();
         run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
-        ObjectStore store = run.bucket.connect(null);
-        StoredErasure stored = StoredErasure.readAll(store, "app").get(0);
-        store.putObject(
-                "app/erasures/" + stored.tombstone().id() + "-0",
-                ObjectContent.fromBytes(new RecordCodec<>(StoredErasure.class)
-                        .encode(new StoredErasure(
-                                0, stored.tombstone(), stored.changelogId(), List.of(), Optional.empty()))));
+        removeTails();
 
         assertThat(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
                         .getPlan()
                         .losses())
                 .singleElement()
                 .satisfies(loss -> assertThat(loss.description()).contains("have preceded an erasure"));
+    }
+
+    private void removeTails() throws IOException {
+        ObjectStore store = run.bucket.connect(null);
+        StoredErasure stored = StoredErasure.readAll(store, "app").get(0);
+        run.bucket.objects.keySet().removeIf(key -> key.contains("/erasures/"));
+        store.putObject(
+                "app/erasures/" + stored.tombstone().id() + "-0",
+                ObjectContent.fromBytes(new RecordCodec<>(StoredErasure.class)
+                        .encode(new StoredErasure(
+                                0, stored.tombstone(), stored.changelogId(), List.of(), Optional.empty()))));
+    }
+
+    /** Another merchant's record is two hours ahead, or was written to the second cluster between the mirror's. */
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+    void laterTimestampBeforeTheErasureDoesNotAdvanceIt(boolean isOfSecondCluster, boolean hasTails)
+            throws IOException {
+        mirrorLastSnapshot();
+        var other = new ProducerRecord<>(
+                Region.INPUT,
+                0,
+                timestampMs + 7_200_000,
+                "other".getBytes(UTF_8),
+                createPayment("EUR").value());
+        (isOfSecondCluster ? run.target : run.source).getCluster().append(other);
+        for (int index = 0; index < 3; index++) {
+            timestampMs++;
+            sendPayments(run.source, 1, "EUR");
+        }
+        eraseMerchant();
+        run.source.stopWorkers();
+        run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
+        if (!hasTails) {
+            removeTails();
+        }
+
+        restoreTasks();
+
+        assertThat(readNextResult("EUR")).contains("\"total_minor\":1,");
+    }
+
+    @Test
+    void withdrawnTakeoverKeepsTheErasureOfTheFirstRegion() {
+        mirrorLastSnapshot();
+        sendPayments(run.source, 3, "EUR");
+        eraseMerchant();
+        run.source.stopWorkers();
+        run.mirrorAll();
+        restoreTasks();
+        run.runFor(10_000);
+        run.target.stopWorkers();
+        run.bucket.objects.keySet().removeIf(key -> key.endsWith(".takeover"));
+
+        loseChangelog(run.source, /* losesControl= */ true);
+        assertThat(run.source.runRestore(/* isSourceStopped= */ false, Set.of(), NO_CRASH))
+                .isTrue();
+
+        run.runFor(10_000);
+        sendPayments(run.source, 1, "EUR");
+        var results = run.source.readRecords(Region.OUTPUT, 0);
+        assertThat(new String(results.get(results.size() - 1).value(), UTF_8)).contains("\"total_minor\":1,");
     }
 }

@@ -64,6 +64,19 @@ class MirroredContentTest extends RegionTestBase {
         assertThat(plan.losses()).extracting(Loss::kind).containsExactly(Loss.Kind.INCOMPLETE_STATE);
     }
 
+    @Test
+    void resultsAfterASnapshotWithAShorterWindowAreAPrintedLoss() {
+        run = new FailoverRun(/* seed= */ 7, 1, 1);
+        run.sendPayments(run.source, 100);
+        takeSnapshot();
+        processWithoutSnapshot(20);
+        run.startTarget(workload -> workload.awaitCutover(/* windowFactor= */ 2));
+        run.waitForRunningTasks(run.target);
+        run.mirrorAll();
+
+        expectPlan(Loss.Kind.INCOMPLETE_STATE);
+    }
+
     private void deleteRecords(Region region) {
         List.of(INPUT, OUTPUT).stream()
                 .map(name -> getPartition(region, name))

@@ -799,6 +799,22 @@ class StateContextTest {
     }
 
     @Test
+    void snapshotFollowsALongerWindow() throws IOException {
+        bucket.setSettings(process -> new SnapshotSettings(Region.STORE, false, 3_600_000, FailoverRun.RETENTION_MS));
+        first.runVersion(SHORT_WINDOW);
+        first.runVersion(LONG_WINDOW);
+
+        assertThat(bucket.listTasks()
+                        .get(0)
+                        .findLatestCommit()
+                        .orElseThrow()
+                        .extension()
+                        .schema()
+                        .stores())
+                .anyMatch(store -> store.windowSeconds() == Duration.ofDays(30).toSeconds());
+    }
+
+    @Test
     void deploymentAfterADrillIsNoPartOfTheHistory() {
         first.runVersion(EXTRA_STORE);
         takeLastSnapshot();
