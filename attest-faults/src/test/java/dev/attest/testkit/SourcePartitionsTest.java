@@ -1,5 +1,9 @@
 package dev.attest.testkit;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.kafka.common.serialization.Serdes;
+import dev.attest.api.Application;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
@@ -23,6 +27,8 @@ class SourcePartitionsTest {
     private static final Topic<String, String> OUTPUT = SimulatedJob.createTopic("output");
     private static final Topic<String, String> LATE = SimulatedJob.createTopic("late");
 
+    private static final int KEY_COUNT = 200;
+
     private final StreamsBuilder builder = new StreamsBuilder();
 
     @Test
@@ -38,7 +44,6 @@ class SourcePartitionsTest {
     }
 
     @Test
-    @KnownBug("late records")
     void taskDoesNotLeadAPartitionThatWasJustAdded() {
         addWindows(builder.stream(INPUT));
         SimulatedJob job = new SimulatedJob(builder.build(), 1);
@@ -72,7 +77,6 @@ class SourcePartitionsTest {
     }
 
     @Test
-    @KnownBug("late records")
     void determinismAllowsNoDelayedRecordOfAnotherProducerOfAStage() {
         Topic<String, String> shared = SimulatedJob.createTopic("shared");
         builder.stream(INPUT).to(shared);
@@ -81,10 +85,66 @@ class SourcePartitionsTest {
                 builder.toApplicationBuilder().requireDeterminism(ofMillis(100)).build(), 1);
         job.sendRecord(INPUT, 0, "a", "", 2_000);
         job.restartWorker();
-
         job.sendRecord(shared, 0, "b", "", 1_000);
 
         assertThat(job.readValues(LATE)).as("late records").isEmpty();
+        assertThatThrownBy(job.restartWorker()::throwNextHalt).hasMessageContainingAll("shared", "requireDeterminism()");
+    }
+
+    @Test
+    void recordsThatAnotherProducerHasWrittenBeforeTheStartAreNotDelayed() {
+        Topic<String, String> shared = SimulatedJob.createTopic("shared");
+        builder.stream(INPUT).to(shared);
+        addWindows(builder.stream(shared));
+        SimulatedJob job = new SimulatedJob(builder.toApplicationBuilder().requireDeterminism(ofMillis(100)).build(), 1);
+        job.sendRecord(INPUT, 0, "a", "own", 2_000);
+        job.sendRecord(shared, 0, "b", "other", 1_000);
+        job.restartWorker();
+        job.sendRecord(INPUT, 0, "a", "", 3_000);
+
+        assertThat(job.readValues(OUTPUT)).containsExactly("other", "own");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MURMUR2", "CRC32"})
+    void keyThatContradictsTheEstablishedPartitionerHaltsBeforeItsSecondState(Partitioner partitioner) {
+        builder.stream(INPUT).count("counts").toStream().mapValues(String::valueOf).to(OUTPUT);
+        TestDriver driver = sendStrayKey(builder.build(), partitioner);
+
+        assertThatThrownBy(driver::processInput).hasMessageContainingAll("second state in store counts", "withAnyPartitionCount()");
+        assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT);
+    }
+
+    @Test
+    void jobContinuesTheStateOfAStrayKeyOnceItsInputHasAnyPartitionCount() {
+        builder.stream(INPUT).count("counts").toStream().mapValues(String::valueOf).to(OUTPUT);
+        TestDriver driver = sendStrayKey(builder.build(), Partitioner.MURMUR2);
+        assertThatThrownBy(driver::processInput).hasMessageContaining("second state");
+        assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT);
+
+        StreamsBuilder next = new StreamsBuilder();
+        next.stream(INPUT.withAnyPartitionCount()).count("counts").toStream().mapValues(String::valueOf).to(OUTPUT);
+        driver.crashAndUpgrade(next.build());
+
+        assertThat(driver.readOutput(OUTPUT)).extracting(InputRecord::getValue).containsExactly("2");
+    }
+
+    @Test
+    void strayKeyIsHarmlessIfTheStateHasOtherKeys() {
+        builder.stream(INPUT).keyBy("by-value", value -> value, Serdes.String()).count("counts").toStream().mapValues(String::valueOf).to(OUTPUT);
+
+        assertThat(sendStrayKey(builder.build(), Partitioner.MURMUR2).readOutput(OUTPUT)).hasSize(KEY_COUNT + 1);
+    }
+
+    private static TestDriver sendStrayKey(Application application, Partitioner partitioner) {
+        TestDriver driver = new TestDriver(application, 2);
+        for (int index = 0; index < KEY_COUNT; index++) {
+            String key = "key-" + index;
+            driver.sendToPartition(INPUT, partitioner.selectPartition(key.getBytes(UTF_8), 2), key, "", 1);
+        }
+        driver.processInput();
+        driver.sendToPartition(INPUT, 1 - partitioner.selectPartition("key-0".getBytes(UTF_8), 2), "key-0", "", 1);
+        return driver;
     }
 
     @Test

@@ -156,7 +156,7 @@ final class IdentityRegistration implements AutoCloseable {
             checkDefinition(agreement);
             checkSettings(agreement);
             keyMoveCheck = new KeyMoveCheck(
-                    program, agreement.getDefinition(), own, getTaskCount(actual), context.hashSearches());
+                    program, agreement, own, getTaskCount(actual), context.hashSearches());
         }
         if (!keyMoveCheck.poll()) {
             return false;

@@ -88,7 +88,7 @@ final class SemanticsCheck {
                 : own.findConflict(Retirements.getBaseName(store.name()), previous);
     }
 
-    private static Semantics.@Nullable Store findStore(Definition definition, StoreDefinition store) {
+    static Semantics.@Nullable Store findStore(Definition definition, StoreDefinition store) {
         Semantics semantics = definition.semantics();
         return semantics == null ? null : semantics.stores().get(store.name());
     }

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.function.BiConsumer;
 import dev.attest.program.EventTimeState;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class AccessScope {
     private final CallRevocation revocation = new CallRevocation();
     private @Nullable UseListener useListener;
     private @Nullable StoreListener storeListener;
+    private @Nullable BiConsumer<String, byte[]> keyListener;
     private @Nullable String factoryNode;
     private long callIndex;
     private volatile boolean isOverdue;
@@ -90,6 +92,16 @@ final class AccessScope {
 
     void setStoreListener(StoreListener listener) {
         storeListener = listener;
+    }
+
+    /** {@code listener} receives the node of a store and each key that user code uses in it. */
+    void setKeyListener(@Nullable BiConsumer<String, byte[]> listener) {
+        keyListener = listener;
+    }
+
+    @Nullable
+    BiConsumer<String, byte[]> findKeyListener() {
+        return keyListener;
     }
 
     void setFactoryNode(@Nullable String node) {

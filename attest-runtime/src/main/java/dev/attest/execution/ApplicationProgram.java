@@ -129,6 +129,14 @@ public final class ApplicationProgram implements Program {
     }
 
     @Override
+    public boolean hasUndeclaredUses() {
+        return application.inputs().stream()
+                .anyMatch(input -> input.findMaterializedStore() == null
+                        && !input.isForwardedTable()
+                        && !application.eventTime().inputUses().containsKey(input.topic()));
+    }
+
+    @Override
     public List<StagedStore> listStagedStores() {
         return new SemanticsBuilder(application, topics.applicationId()).listStagedStores();
     }

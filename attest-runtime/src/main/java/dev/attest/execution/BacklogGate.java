@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.api.Application;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.LogQueries;
 
@@ -7,12 +8,14 @@ import dev.attest.program.LogQueries;
  * Keeps a task from running far ahead of an added partition that it does not know yet, whose records would then find their state
  * expired. The timestamps of a partition may advance by {@link #MAX_LEAD_MS} beyond a record that was fetched before a probe of the
  * partition counts. Live input is covered by the worker's periodic probes, and a backlog needs one of its own.
+ * Windows and timers tolerate no lead, so in their jobs every record that advances time needs a later probe.
  */
 final class BacklogGate {
     static final long MAX_LEAD_MS = 10_000;
 
     private static final long SAMPLE_INTERVAL_MS = 1_000;
 
+    private final boolean mayLead;
     private final InputLayout layout;
     private final LogQueries queries;
     private final CoveringRequest<Boolean> probe;
@@ -25,7 +28,8 @@ final class BacklogGate {
 
     private long awaitedProbeNumber;
 
-    BacklogGate(InputQueue queue, InputLayout layout, ExecutionContext context) {
+    BacklogGate(Application application, InputQueue queue, InputLayout layout, ExecutionContext context) {
+        mayLead = application.windows().isEmpty() && application.timers().isEmpty();
         this.layout = layout;
         queries = context.queries();
         probe = new CoveringRequest<>(queue, "the partition counts of the inputs", layout::requestProbe);
@@ -35,8 +39,14 @@ final class BacklogGate {
 
     /** Throws {@link PendingAnswerException} unless the first record of the queue, with a valid {@code timestampMs}, may be processed. */
     void checkTimestamp(long timestampMs) {
-        if (timestampMs > nextSampleMs) {
+        if (timestampMs <= nextSampleMs) {
+            return;
+        }
+        if (mayLead) {
             takeSample(timestampMs);
+        } else {
+            probe.requireAnswer();
+            nextSampleMs = timestampMs;
         }
     }
 

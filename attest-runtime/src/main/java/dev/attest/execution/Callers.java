@@ -57,6 +57,7 @@ final class Callers {
                         input, index, inputs, clock, committed.sources().get(input.getTopic())));
             }
         }
+        stages.forEach(stage -> stage.restorePassedTime(committed.sources().get(stage.getTopic())));
         all.addAll(sources);
         all.addAll(stages);
         List<Scheduler.Schedule> schedules = scheduler.listHandlers();

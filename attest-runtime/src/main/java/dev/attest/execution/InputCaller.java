@@ -1,5 +1,7 @@
 package dev.attest.execution;
 
+import dev.attest.program.LogicalTime;
+import dev.attest.api.TransientException;
 import dev.attest.program.EventTimeState;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,19 @@ abstract class InputCaller extends Caller {
             runner = partition;
             gates = gatesByRunner.computeIfAbsent(partition, absent -> new MergeGroup(List.of(absent), inputs));
         }
+    }
+
+    /** Returns whether the admitted head has arrived after the input's time had passed it. */
+    abstract boolean isHeadDelayed();
+
+    /** Returns the time up to which the input has counted as complete. */
+    abstract LogicalTime getPassedTime();
+
+    /** Returns the failure of a delayed record in an application that requires determinism. */
+    final TransientException createDelayFailure() {
+        return new TransientException("the record arrived after the time of its idle partition had advanced to "
+                + getPassedTime().ms() + " ms, so later than the maxDelay of requireDeterminism(). Skip it, or process it out of"
+                + " order with a version that calls setMaxDelay() instead");
     }
 
     /** Follows the call of the head. */

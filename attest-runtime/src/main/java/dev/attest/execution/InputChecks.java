@@ -63,7 +63,7 @@ final class InputChecks {
                 () -> queries.confirmPartitionCount(partitions.getTopic(), partitions.getPartitionCount()));
         settings = new CoveringRequest<>(queue, "the settings of the output topics", queries::refreshDescription);
         backlogGate =
-                isRepartitionStage || binding.topic().isManaged() ? null : new BacklogGate(queue, layout, context);
+                isRepartitionStage || binding.topic().isManaged() ? null : new BacklogGate(application, queue, layout, context);
     }
 
     /** Returns the checks of the same input for {@code buffered}, which holds records of a stage. */
@@ -161,6 +161,12 @@ final class InputChecks {
     @Nullable
     String getMisrouting() {
         return misrouting;
+    }
+
+    /** Returns the gate if the record of the latest {@link #beginFirstRecord} contradicts the producers' partitioner, or null. */
+    @Nullable
+    ResizeGate findStrayKeyGate() {
+        return resizeGate != null && resizeGate.hasStrayKey() ? resizeGate : null;
     }
 
     InputLayout getLayout() {

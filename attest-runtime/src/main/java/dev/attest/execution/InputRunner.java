@@ -215,7 +215,7 @@ final class InputRunner<K, V> {
         Throwable failure = null;
         if (outcome instanceof InputRecord<?, ?> record) {
             String misrouting = checks.getMisrouting();
-            failure = misrouting == null ? callProcessor(current, record) : new InvalidRecordException(misrouting);
+            failure = misrouting == null ? callCheckedProcessor(current, record) : new InvalidRecordException(misrouting);
         } else if (outcome instanceof Removal removal) {
             applyRemoval(removal);
         } else if (outcome != PROCESSED) {
@@ -322,6 +322,10 @@ final class InputRunner<K, V> {
         if (misrouting != null) {
             batch = null;
             return new InvalidRecordException(misrouting);
+        }
+        if (checks.findStrayKeyGate() != null) {
+            batch = null;
+            return DEFERRED;
         }
         FetchedRecords records = queue.getRecords();
         int index = queue.getFirstIndex();
@@ -459,6 +463,29 @@ final class InputRunner<K, V> {
         return values instanceof SliceDeserializer<V> slices
                 ? slices.deserializeSlice(records.getArray(), start, start + length)
                 : values.deserialize(topic, headers, records.copyValue(index));
+    }
+
+    /** A record whose key belongs to another task fails if it uses that key in a store. */
+    private @Nullable Throwable callCheckedProcessor(Processor<K, V> current, InputRecord<?, ?> record) {
+        ResizeGate gate = checks.findStrayKeyGate();
+        if (gate == null) {
+            return callProcessor(current, record);
+        }
+        scope.getAccess().setKeyListener((node, key) -> {
+            String reason = gate.findSecondState(node, key);
+            if (reason != null && scope.hasStateInOneTask(node)) {
+                throw scope.getTransaction().interruptCall(new TransientException(reason));
+            }
+        });
+        try {
+            Throwable failure = callProcessor(current, record);
+            if (failure == null) {
+                gate.acceptStrayKey();
+            }
+            return failure;
+        } finally {
+            scope.getAccess().setKeyListener(null);
+        }
     }
 
     @SuppressWarnings("unchecked") // tryDeserialize() returns no other InputRecord.

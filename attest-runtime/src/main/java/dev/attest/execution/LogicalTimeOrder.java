@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.HashMap;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.program.EventTimeState;
@@ -285,7 +286,7 @@ final class LogicalTimeOrder implements CallOrder {
         InputRunner<?, ?> runner = caller.getRunner();
         SourceCaller source = caller instanceof SourceCaller found ? found : null;
         boolean isUntimed = source != null && source.isTimedByEmission();
-        boolean isDelayed = source != null && checkDelay(source);
+        boolean isDelayed = checkDelay(caller);
         beginCall(caller, operator, key, isUntimed ? source : null);
         if (operator.usesTable) {
             parts.tables().admitRecord(runner);
@@ -307,8 +308,8 @@ final class LogicalTimeOrder implements CallOrder {
         return units;
     }
 
-    /** Returns whether a floor has raised the head of {@code source}, unless the application forbids that. */
-    private boolean checkDelay(SourceCaller source) {
+    /** Returns whether a floor has passed the head of {@code source}, unless the application forbids that. */
+    private boolean checkDelay(InputCaller source) {
         boolean isDelayed = source.isHeadDelayed();
         if (isDelayed && parts.application().eventTime().requiresDeterminism()) {
             RecordId record = new RecordId(
@@ -418,14 +419,18 @@ final class LogicalTimeOrder implements CallOrder {
             return null;
         }
         TimeReport report = progress.createReport(graph, queries.getWatermarks());
+        Map<String, EventTimeState.Source> sources = new HashMap<>();
+        callers.sources.forEach(source -> sources.put(source.getTopic(), source.getState()));
         for (StageCaller stage : callers.stages) {
+            if (stage.hasFloors()) {
+                sources.put(stage.getTopic(), new EventTimeState.Source(0, stage.getPassedTime()));
+            }
             stage.raisePromise(Objects.requireNonNull(report.promises().get(stage.getTopic())));
             stage.getInput().saveAttribute(attributes);
         }
         new EventTimeState(
                         callers.getLastKeys(),
-                        callers.sources.stream()
-                                .collect(Collectors.toMap(SourceCaller::getTopic, SourceCaller::getState)),
+                        sources,
                         callers.stages.stream().collect(Collectors.toMap(StageCaller::getTopic, StageCaller::getState)),
                         report.highestTime())
                 .saveAttribute(attributes);

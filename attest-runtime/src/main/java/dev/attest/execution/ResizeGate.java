@@ -1,5 +1,7 @@
 package dev.attest.execution;
 
+import java.util.Objects;
+import java.util.Arrays;
 import dev.attest.api.Partitioner;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.PartitionerCandidates;
@@ -21,6 +23,9 @@ final class ResizeGate {
     private final String otherHashAttributeName;
     private final ExecutionContext context;
     private @Nullable Request<Boolean> revocation;
+
+    /** The key of the current record, if it contradicts the partitioner that enough earlier keys have shown. */
+    private byte @Nullable [] strayKey;
 
     ResizeGate(InputPartitions partitions, int taskCount, ExecutionContext context) {
         this.partitions = partitions;
@@ -63,6 +68,7 @@ final class ResizeGate {
      */
     @Nullable
     String checkFirstRecord(InputQueue queue, CoveringRequest<Boolean> confirmation) {
+        strayKey = null;
         if (confirmation.hasAnswer() && evidence.isRefuted() && evidence.isFull()) {
             return null;
         }
@@ -73,10 +79,34 @@ final class ResizeGate {
         confirmation.requireAnswer();
         String misrouting = partitions.findMisrouting(
                 evidence, context.queries().getPartitionerCandidates().getHashes(), key);
-        if (misrouting == null) {
+        if (misrouting == null && evidence.getPartitioner() != null && evidence.listContradicted(key).containsAll(evidence.getCandidates())) {
+            strayKey = key;
+        } else if (misrouting == null) {
             evidence.addKey(key);
         }
         return misrouting;
+    }
+
+    boolean hasStrayKey() {
+        return strayKey != null;
+    }
+
+    /** Returns why the current record must not use {@code key} in the store {@code node}, or null. */
+    @Nullable
+    String findSecondState(String node, byte[] key) {
+        Partitioner hash = evidence.getPartitioner();
+        return hash == null || !Arrays.equals(key, strayKey)
+                ? null
+                : ("the record is misrouted, and its key would get a second state in %s: the earlier keys of topic %s agree with"
+                                + " partitioner %s, which puts its key in partition %d. Fix its producer, and skip or dead-letter the"
+                                + " record. If keys may be in any task, declare the topic withAnyPartitionCount()")
+                        .formatted(node, partitions.getTopic(), hash, hash.selectPartition(key, partitions.getPartitionCount()));
+    }
+
+    /** Follows the call of a record that {@link #hasStrayKey}. If that has had an effect, the producers follow no known hash. */
+    void acceptStrayKey() {
+        evidence.addKey(Objects.requireNonNull(strayKey));
+        strayKey = null;
     }
 
     void saveAttributes(Map<String, String> attributes) {

@@ -21,7 +21,7 @@ final class SliceKeyValueStore extends TypedKeyValueStore<ByteSlice, ByteSlice> 
 
     @Override
     public @Nullable ByteSlice get(ByteSlice key) {
-        codec.beginUse();
+        codec.beginUseOfSlice(key);
         if (valueBytes.getArray().length > MAX_KEPT_BYTES) {
             valueBytes = new ByteWriter(0);
         }
@@ -37,7 +37,7 @@ final class SliceKeyValueStore extends TypedKeyValueStore<ByteSlice, ByteSlice> 
             delete(key);
             return;
         }
-        codec.beginUse();
+        codec.beginUseOfSlice(key);
         entries.put(
                 key.getArray(),
                 key.getStart(),

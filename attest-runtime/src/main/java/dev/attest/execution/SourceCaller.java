@@ -1,7 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.api.InputMode;
-import dev.attest.api.TransientException;
+
 import dev.attest.log.Cursor;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.LogicalTime;
@@ -266,6 +266,7 @@ final class SourceCaller extends InputCaller {
         maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
     }
 
+    @Override
     boolean isHeadDelayed() {
         return !isTimedByEmission && !isTrial && isBelowFloor(headTimestampMs);
     }
@@ -275,11 +276,9 @@ final class SourceCaller extends InputCaller {
                 && LogicalTime.fromTimestamp(timestampMs).isBefore(floor);
     }
 
-    /** Returns the failure of a record that {@link #isBelowFloor} in an application that requires determinism. */
-    TransientException createDelayFailure() {
-        return new TransientException("the record arrived after the time of its idle partition had advanced to "
-                + floor.ms() + " ms, so later than the maxDelay of requireDeterminism(). Skip it, or process it out of"
-                + " order with a version that calls setMaxDelay() instead");
+    @Override
+    LogicalTime getPassedTime() {
+        return floor;
     }
 
     /** Returns whether {@link #requestFloor} could advance the head towards {@code time}. */

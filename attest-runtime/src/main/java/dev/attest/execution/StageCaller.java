@@ -21,6 +21,9 @@ final class StageCaller extends InputCaller {
     /** Other producers can write to a topic that is not managed. No watermark covers them, so it gets floors as a source does. */
     private LogicalTime floor;
 
+    /** The highest head so far. */
+    private LogicalTime passedTime = LogicalTime.MIN;
+
     private LogicalTime requestedFloor = LogicalTime.MIN;
     private @Nullable Request<Long> floorOffset;
 
@@ -36,7 +39,7 @@ final class StageCaller extends InputCaller {
         this.input = input;
         this.feedbackDelay = feedbackDelay;
         this.fetched = fetched;
-        floor = input.getRunner().isManaged() || isFeedback() ? LogicalTime.MAX : LogicalTime.MIN;
+        floor = hasFloors() ? LogicalTime.MIN : LogicalTime.MAX;
         promise = committed == null ? LogicalTime.MIN : committed.promise();
     }
 
@@ -49,7 +52,31 @@ final class StageCaller extends InputCaller {
         LogicalTime firstTime = input.getFirstTime();
         LogicalTime limit = LogicalTime.min(watermark, floor);
         setHead(LogicalTime.min(firstTime, limit));
+        passedTime = LogicalTime.max(passedTime, getHead().time());
         return firstTime.isBefore(limit);
+    }
+
+    boolean hasFloors() {
+        return !input.getRunner().isManaged() && !isFeedback();
+    }
+
+    /** The tasks' own records have a header, and never fall below a watermark. */
+    @Override
+    boolean isHeadDelayed() {
+        InputQueue queue = getRunner().getQueue();
+        return getHead().time().isBefore(passedTime)
+                && hasFloors()
+                && StageHeader.findValue(queue.getRecords(), queue.getFirstIndex()) == null;
+    }
+
+    @Override
+    LogicalTime getPassedTime() {
+        return passedTime;
+    }
+
+    /** The commit has the passed time among those of the sources. */
+    void restorePassedTime(EventTimeState.@Nullable Source committed) {
+        passedTime = committed == null ? LogicalTime.MIN : committed.floor();
     }
 
     boolean isLimitedByFloor() {

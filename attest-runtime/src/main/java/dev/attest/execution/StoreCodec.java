@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.function.BiConsumer;
 import dev.attest.api.ByteSlice;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
@@ -14,8 +15,10 @@ final class StoreCodec<T> {
     private final Serializer<T> serializer;
     private final Deserializer<T> deserializer;
     private final boolean isSlice;
+    private final boolean hasKeys;
 
-    StoreCodec(String topic, String node, Serde<T> serde, AccessScope access) {
+    StoreCodec(String topic, String node, Serde<T> serde, boolean hasKeys, AccessScope access) {
+        this.hasKeys = hasKeys;
         this.node = node;
         this.access = access;
         this.topic = topic;
@@ -28,6 +31,15 @@ final class StoreCodec<T> {
         access.beginUse(node);
     }
 
+    /** Like {@link #beginUse}, for bytes that need no serializer. */
+    void beginUseOfSlice(ByteSlice bytes) {
+        beginUse();
+        BiConsumer<String, byte[]> listener = access.findKeyListener();
+        if (listener != null && hasKeys) {
+            listener.accept(node, bytes.toByteArray());
+        }
+    }
+
     byte[] encode(T object) {
         // The serializer can reuse its array, or return one that the caller still changes.
         return serialize(object).clone();
@@ -36,7 +48,7 @@ final class StoreCodec<T> {
     /** Like {@link #encode}, without the copy. The result is valid until user code runs again. */
     ByteSlice encodeSlice(T object) {
         if (isSlice && object != null) {
-            beginUse();
+            beginUseOfSlice((ByteSlice) object);
             return (ByteSlice) object;
         }
         return ByteSlice.wrap(serialize(object));
@@ -55,6 +67,10 @@ final class StoreCodec<T> {
         access.getRevocation().throwIfRevoked();
         if (bytes == null) {
             throw new NullPointerException("a key, member or value of store " + topic + " is null after serialization");
+        }
+        BiConsumer<String, byte[]> listener = access.findKeyListener();
+        if (listener != null && hasKeys) {
+            listener.accept(node, bytes);
         }
         return bytes;
     }

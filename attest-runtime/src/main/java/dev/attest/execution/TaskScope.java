@@ -259,8 +259,7 @@ final class TaskScope implements TaskContext {
                         spec.name(),
                         name -> new PendingMembers(
                                 context.state().getWindowedSet(name), transaction, definition.windowSeconds())),
-                stores.bind(spec, spec.keySerde()),
-                stores.bind(spec, spec.memberSerde()),
+                stores.bindKeys(spec, spec.keySerde()), stores.bind(spec, spec.memberSerde()),
                 definition.windowSeconds(),
                 time.getStoreTime(spec.name()));
     }
@@ -355,6 +354,12 @@ final class TaskScope implements TaskContext {
 
     private void recordLookup(StoreSpec store) {
         getAccess().beginUse(EventTimeState.nameStore(store.name()));
+    }
+
+    /** A job with a stage can keep a key in several tasks, as a partial aggregate or as a row of a global table. A set is neither. */
+    boolean hasStateInOneTask(String storeNode) {
+        return application.inputs().stream().noneMatch(application::isStage)
+                || windowedSets.stream().anyMatch(set -> EventTimeState.nameStore(set.name()).equals(storeNode));
     }
 
     boolean isInput(String topic) {

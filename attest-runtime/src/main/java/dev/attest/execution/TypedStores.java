@@ -60,11 +60,11 @@ final class TypedStores {
         }
         if (spec.keySerde().equals(ByteSlice.SERDE) && spec.valueSerde().equals(ByteSlice.SERDE)) {
             return (TypedKeyValueStore<K, V>)
-                    new SliceKeyValueStore(getEntries(StoreLayout.getName(spec)), bind(spec, ByteSlice.SERDE), access);
+                    new SliceKeyValueStore(getEntries(StoreLayout.getName(spec)), bindKeys(spec, ByteSlice.SERDE), access);
         }
         return new TypedKeyValueStore<>(
                 getEntries(StoreLayout.getName(spec)),
-                bind(spec, spec.keySerde()),
+                bindKeys(spec, spec.keySerde()),
                 bind(spec, spec.valueSerde()),
                 access);
     }
@@ -72,7 +72,7 @@ final class TypedStores {
     private <K, V> ExpiringKeyValueStore<K, V> openExpiringStore(KeyValueSpec<K, V> spec, Duration timeToLive) {
         return new ExpiringKeyValueStore<>(
                 getEntries(StoreLayout.getName(spec)),
-                bind(spec, spec.keySerde()),
+                bindKeys(spec, spec.keySerde()),
                 bind(spec, spec.valueSerde()),
                 timeToLive.toMillis(),
                 time.getStoreTime(spec.name()),
@@ -88,13 +88,13 @@ final class TypedStores {
     }
 
     <K> TypedTimers<K> openTimers(TimerSpec<K> spec) {
-        return new TypedTimers<>(getEntries(StoreLayout.getName(spec)), bind(spec, spec.keySerde()));
+        return new TypedTimers<>(getEntries(StoreLayout.getName(spec)), bindKeys(spec, spec.keySerde()));
     }
 
     <K, V> TypedWindowStore<K, V> openWindowStore(WindowSpec<K, V> spec, TypedWindowStore.LateListener lateListener) {
         return new TypedWindowStore<>(
                 getEntries(StoreLayout.getName(spec)),
-                bind(spec, spec.keySerde()),
+                bindKeys(spec, spec.keySerde()),
                 bind(spec, spec.valueSerde()),
                 spec,
                 closedEndsMs.applyAsLong(spec),
@@ -103,9 +103,17 @@ final class TypedStores {
                 lateListener);
     }
 
+    <T> StoreCodec<T> bindKeys(StoreSpec spec, Serde<T> serde) {
+        return createCodec(spec, serde, /* hasKeys= */ true);
+    }
+
     <T> StoreCodec<T> bind(StoreSpec spec, Serde<T> serde) {
+        return createCodec(spec, serde, /* hasKeys= */ false);
+    }
+
+    private <T> StoreCodec<T> createCodec(StoreSpec spec, Serde<T> serde, boolean hasKeys) {
         return new StoreCodec<>(
-                applicationId + "-" + spec.name(), EventTimeState.nameStore(spec.name()), serde, access);
+                applicationId + "-" + spec.name(), EventTimeState.nameStore(spec.name()), serde, hasKeys, access);
     }
 
     /** Returns the declared definition, or throws {@link IllegalArgumentException}. */

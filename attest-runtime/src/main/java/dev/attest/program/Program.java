@@ -81,6 +81,9 @@ public interface Program {
     /** Returns one entry for each store and each stage that uses it, unless that stage gives its records to every task. */
     List<StagedStore> listStagedStores();
 
+    /** Returns whether an input can use stores that the {@link Semantics} do not attribute to it. */
+    boolean hasUndeclaredUses();
+
     AppliedSettings getSettings();
 
     /** Starts one task on verified state. Calls no user code. */

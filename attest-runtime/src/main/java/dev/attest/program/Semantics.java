@@ -46,6 +46,10 @@ public record Semantics(
                     .formatted(name, previous.format, format);
         }
 
+        public boolean hasDeclaredUser() {
+            return isBehindStage || !sources.isEmpty();
+        }
+
         private String describeLayout() {
             return layout.isEmpty() ? "plain values" : layout;
         }

@@ -55,6 +55,11 @@ public final class SharedQueries {
         majorityClock = new MajorityClock(clock);
     }
 
+    /** Returns a running task's share of the memory for records or writes that wait outside a transaction. */
+    long getTaskBufferBytes() {
+        return Math.max(1, stageBufferBytes / Math.max(1, mailbox.countRunningTasks()));
+    }
+
     public MajorityClock getMajorityClock() {
         return majorityClock;
     }
@@ -114,7 +119,7 @@ public final class SharedQueries {
 
             @Override
             public long getStageBufferBytes() {
-                return Math.max(1, stageBufferBytes / Math.max(1, mailbox.countRunningTasks()));
+                return getTaskBufferBytes();
             }
 
             @Override

@@ -62,7 +62,6 @@ class JobChangeLimitsTest {
     }
 
     @Test
-    @KnownBug("Expecting code to raise a throwable")
     void stageThatMovesTheKeysOfAnUndeclaredStoreIsRefused() {
         TestDriver driver = new TestDriver(
                 Application.builder()
@@ -78,6 +77,33 @@ class JobChangeLimitsTest {
                         .addInput(INPUT, Processors.forward(STAGE))
                         .addRepartition(STAGE, store(NAMES))
                         .build());
+    }
+
+    @Test
+    void removedStageBeforeAnUndeclaredStoreIsRefused() {
+        TestDriver driver = new TestDriver(
+                Application.builder().addStore(NAMES).addInput(INPUT, Processors.forward(STAGE)).addRepartition(STAGE, store(NAMES)).build(), 2);
+        sendKeysByCrc32(driver, INPUT);
+
+        assertRefused(driver, Application.builder().addStore(NAMES).addInput(INPUT, store(NAMES)).dropTopic(STAGE).build());
+    }
+
+    @Test
+    void stageBesideAFormerlyUndeclaredStoreIsAcceptedWithUses() {
+        TestDriver driver = new TestDriver(Application.builder().addStore(NAMES).addInput(INPUT, store(NAMES)).build(), 2);
+        sendKeysByCrc32(driver, INPUT);
+        driver.processInput();
+
+        driver.crashAndUpgrade(Application.builder()
+                .addStore(NAMES)
+                .addOutput(OUTPUT)
+                .addInput(INPUT, store(NAMES))
+                .uses(NAMES, STAGE)
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .uses(OUTPUT)
+                .build());
+
+        assertThatCode(driver::processInput).doesNotThrowAnyException();
     }
 
     @Test

@@ -1,0 +1,23 @@
+# A short outage dead-lettered valid records
+
+**Found by** a review of the manual. After one bad record, every failure with the same call stack got one immediate retry instead of 5 s, for a minute. A lookup that throws one exception for an unknown customer and for an outage sent all valid records of that outage to the dead-letter topic. A failure without a stack trace had no such shortcut, so a series of those blocked its task for 5 s each.
+
+**Cause.** The shortcut judged a record by the failures of others. It existed because [5 s for each record](bad-records.md#retries) limit a task to 0.2 bad records a second.
+
+**Fix.** A record is dead-lettered only if it has itself failed twice, at least 5 s apart. The signatures are deleted. A series shares the wait through a *trial* (`FailureTrial`): after its last commit, the task abandons its staged work, processes its backlog without the records that fail, and notes those. It then acquires itself again. Each noted record that fails 5 s later is removed at once.
+
+| Option | Outcome |
+| --- | --- |
+| 5 s for each record, and an exception type that skips them | Exact, but an upgraded job with 1% bad records would fall to 20 records a second |
+| Keep the shortcut, but only during a series | An outage during a series still diverts valid records |
+| Call the fetched records ahead, and discard each call's writes | A call would see a state without its predecessors' writes. Its outside effect, such as a payout after a check of the balance, could be one that no crash causes. It also cannot reach the records that an ordered stage has spilled |
+| Remove the record provisionally, hold the commit for 5 s, and call it again | Repeats no valid record, but the second call sees a later state, and every wait for a commit would have to tolerate the hold |
+| A trial that is never committed (chosen) | It equals a crash, which every part already handles, and needs nothing of the order of calls |
+
+The first three rejected designs were worked out against the code, and not run.
+
+**Tests.** `RepeatedFailureTest`: the outage; 20 failures without a stack trace; 100 bad records among 1,000, with and without an ordered stage, where 450 valid ones fail only in the trial; and single bad records, which start no trial.
+
+**Cost.** Each single bad record delays its task by 5 s, where only the first of a call stack did. During a series, valid records are called twice, results take 5 to 10 s, and the task needs an acquisition for each trial. A trial ends after 2 s, 50,000 failures or the task's share of twice the write buffers, so a backlog with a series drains at a fifth of the usual rate or less. These figures follow from the constants, and were not timed.
+
+**Limit.** A noted record has two attempts and one immediate retry. Two separate outages that hit both still divert it.

@@ -1,0 +1,20 @@
+# A second producer gave keys a second state, without a halt
+
+**Found by** a review of the manual. Without `checkPartitioning`, a key that a librdkafka producer sent to another partition than the Java producers got state in two tasks.
+
+**Cause.** `ResizeGate` already learned each task's partitioner, but took a contradiction as the sign of a custom one, and only ended its own checks.
+
+**Fix.** Once enough keys have shown a hash, with odds of 2^40 against chance, a record that contradicts it runs under a watch. If it uses its own key in a store, the call has no effect and the task halts. If it does not, it counts as before. The halt names two ways on: skipping the record, and `withAnyPartitionCount()`, with which the DSL adds a stage and the key continues its first state. An application whose keys have always followed no hash meets no halt at the upgrade.
+
+**What stays open.**
+
+| Case | The other history, which must not halt |
+| --- | --- |
+| The producers disagree among a task's first keys: 40 with 2 tasks, 4 with 1,024 | One custom partitioner. A task sees only its own keys, and both histories contradict every hash. The [candidate set](unlearned-partitioner.md) would halt both |
+| A key-value store, timers or windows in a job with a stage | A partial aggregate before the stage, such as the DSL's combiner, or a read of a global table. Both rightly have a key in every task |
+
+`checkPartitioning` decides both, because the job then states its partitioner and its store.
+
+**Tests.** `SourcePartitionsTest`: the halt with two hashes, the way on, and a job whose state has other keys. `#keyThatProducersPutInTwoPartitionsGetsNoSecondState` is the first open case.
+
+**Cost.** One test for null in each use of a store, and in each record.
