@@ -24,6 +24,7 @@ final class SimulatedJob {
     final Scheduler scheduler = new Scheduler(1);
     final SimulatedCluster cluster = new SimulatedCluster(scheduler);
     final ControlWriter operator;
+    int writeBufferBytes = 16 << 20;
 
     private final SimulatedDisk disk = new SimulatedDisk(1);
     private final int taskCount;
@@ -41,11 +42,21 @@ final class SimulatedJob {
         return Topic.of(name, Serdes.String(), Serdes.String());
     }
 
-    DriverWorker restartWorker() {
+    /** Replaces the worker, and lets no time pass. */
+    DriverWorker startWorker() {
         stopWorker();
-        worker = new DriverWorker(program, scheduler, scheduler, cluster, disk);
-        settle();
+        worker = new DriverWorker(program, scheduler, scheduler, cluster, disk, writeBufferBytes);
         return worker;
+    }
+
+    DriverWorker restartWorker() {
+        DriverWorker started = startWorker();
+        settle();
+        return started;
+    }
+
+    int getPartitionCount(Topic<?, ?> topic) {
+        return cluster.describeTopics(List.of(topic.name())).topics().get(topic.name()).getPartitionCount();
     }
 
     /** Restarts the worker with {@code application}, and creates its added topics. */
@@ -78,6 +89,10 @@ final class SimulatedJob {
     /** Settles, and returns all committed values. */
     List<String> readValues(Topic<?, ?> topic) {
         settle();
+        return listValues(topic);
+    }
+
+    List<String> listValues(Topic<?, ?> topic) {
         return IntStream.range(0, taskCount)
                 .mapToObj(partition -> cluster.getPartition(new TopicPartition(topic.name(), partition)))
                 .flatMap(partition -> partition.readCommitted(0).stream())

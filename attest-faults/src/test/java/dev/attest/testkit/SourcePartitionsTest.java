@@ -33,7 +33,7 @@ class SourcePartitionsTest {
 
     @Test
     @KnownBug("late records")
-    void partitionsOfATaskAreMergedByTheirExtractedTimes() {
+    void partitionsOfTheOnlyTaskAreMergedByTheirExtractedTimes() {
         addWindows(builder.stream(INPUT, record -> Long.parseLong(record.requireValue())));
         TestDriver driver = new TestDriver(builder.build(), 1, Map.of(INPUT.name(), 2));
 

@@ -54,7 +54,7 @@ final class Callers {
                         committed.stages().get(input.getTopic())));
             } else {
                 sources.add(new SourceCaller(
-                        input, index, inputs, clock, committed.sources().get(input.getTopic())));
+                        input, index, inputs, clock, committed.sources()));
             }
         }
         stages.forEach(stage -> stage.restorePassedTime(committed.sources().get(stage.getTopic())));

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.api.Partitioner;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
@@ -19,6 +20,7 @@ final class InputChecks {
     private final InputPartitions partitions;
     private final InputQueue queue;
     private final boolean isUntimed;
+    private final boolean isUnkeyed;
     private final boolean isRepartitionStage;
     private final TaskTime time;
     private final LogQueries queries;
@@ -52,6 +54,7 @@ final class InputChecks {
         this.queue = queue;
         this.time = time;
         isUntimed = binding.mode() == InputMode.UNTIMED;
+        isUnkeyed = binding.topic().hasAnyPartitionCount();
         isRepartitionStage = application.isStage(binding);
         queries = context.queries();
         jumps = new TimeJumpCheck(time, queries, context.clock());
@@ -167,6 +170,13 @@ final class InputChecks {
     @Nullable
     ResizeGate findStrayKeyGate() {
         return resizeGate != null && resizeGate.hasStrayKey() ? resizeGate : null;
+    }
+
+    /** Returns whether later records of the first record's key can be in a higher partition, because the topic has grown. */
+    boolean mayFirstKeyHaveMoved() {
+        byte[] key = isUnkeyed ? null : queue.getRecords().copyKey(queue.getFirstIndex());
+        return key != null
+                && partitions.mayHaveMoved(key, queue.getPartition().partition(), resizeGate == null ? Partitioner.HASHES : resizeGate.getCandidates());
     }
 
     InputLayout getLayout() {

@@ -56,6 +56,19 @@ final class InputPartitions {
         return needsKnownPartitioner;
     }
 
+    /** Returns whether one of the {@code hashes} that fit {@code key} now puts it above {@code partition}, or none puts it there. */
+    boolean mayHaveMoved(byte[] key, int partition, List<Partitioner> hashes) {
+        boolean isExplained = false;
+        for (int index = 0; index < hashes.size(); index++) {
+            int selected = hashes.get(index).selectPartition(key, partitionCount);
+            if (selected > partition && (selected - partition) % taskCount == 0) {
+                return true;
+            }
+            isExplained |= selected == partition;
+        }
+        return !isExplained;
+    }
+
     /** Halts the task if the input {@link #needsKnownPartitioner}, and none fits {@code evidence}. */
     void checkEvidence(PartitionerEvidence evidence) {
         if (needsKnownPartitioner && evidence.isRefuted()) {

@@ -301,7 +301,12 @@ final class LogicalTimeOrder implements CallOrder {
         }
         long units = parts.calls().processFirst(runner);
         caller.completeCall();
-        completeCall(operator, source != null && isUntimed ? createUntimedKey(source) : key);
+        if (source != null && isUntimed) {
+            scope.getTime().raiseStreamTime(source.getMaxTimestampMs());
+            completeCall(operator, createUntimedKey(source, source.getCommonTimestampMs()));
+        } else {
+            completeCall(operator, key);
+        }
         if (isDelayed) {
             progress.countDelayedRecord();
         }
@@ -325,15 +330,15 @@ final class LogicalTimeOrder implements CallOrder {
     }
 
     /** Leaves the floor out, which depends on the schedule even if no record is delayed. */
-    private static OrderKey createUntimedKey(SourceCaller source) {
+    private static OrderKey createUntimedKey(SourceCaller source, long timestampMs) {
         return OrderKey.max(
                 source.getClock().getKey(),
-                new OrderKey(LogicalTime.fromTimestamp(source.getMaxTimestampMs()), source.getIndex()));
+                new OrderKey(LogicalTime.fromTimestamp(timestampMs), source.getIndex()));
     }
 
     private void beginCall(Caller caller, Operator operator, OrderKey key, @Nullable SourceCaller untimedSource) {
         scope.resumeStep(caller.takeAnsweredWait());
-        OrderKey visibleKey = untimedSource == null ? key : createUntimedKey(untimedSource);
+        OrderKey visibleKey = untimedSource == null ? key : createUntimedKey(untimedSource, untimedSource.getMaxTimestampMs());
         scope.getTime().beginOrderedCall(visibleKey.getStreamTimeMs(), untimedSource != null);
         uses.beginCall(caller, operator);
         sender.beginCall(operator, key, untimedSource);
@@ -420,7 +425,7 @@ final class LogicalTimeOrder implements CallOrder {
         }
         TimeReport report = progress.createReport(graph, queries.getWatermarks());
         Map<String, EventTimeState.Source> sources = new HashMap<>();
-        callers.sources.forEach(source -> sources.put(source.getTopic(), source.getState()));
+        callers.sources.forEach(source -> source.saveStates(sources));
         for (StageCaller stage : callers.stages) {
             if (stage.hasFloors()) {
                 sources.put(stage.getTopic(), new EventTimeState.Source(0, stage.getPassedTime()));

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.function.Predicate;
 import dev.attest.api.InputMode;
 import dev.attest.runtime.Stall;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ final class MergeGroup {
 
     private final @Nullable ReplayGate replayGate;
     private final PlannedReplay[] plannedReplays;
+    private @Nullable Predicate<InputRunner<?, ?>> hold;
     private @Nullable PendingAnswerException wait;
     private long waitStartMs;
 
@@ -68,6 +70,11 @@ final class MergeGroup {
         return groups;
     }
 
+    /** Makes the other inputs pass those for which {@code condition} is true. */
+    void setHold(Predicate<InputRunner<?, ?>> condition) {
+        hold = condition;
+    }
+
     /** Returns the input whose first record is next, or null if there is none or an earlier one may be unfetched. */
     @Nullable
     InputRunner<?, ?> selectInput() {
@@ -88,7 +95,7 @@ final class MergeGroup {
                 if (!queue.isCaughtUp()) {
                     return null;
                 }
-            } else if ((erasure == null || !erasure.holdsInput(input))
+            } else if ((erasure == null || !erasure.holdsInput(input)) && (hold == null || !hold.test(input))
                     && (earliest < 0
                             || input.getChecks().getMergeTimeMs()
                                     < inputs[earliest].getChecks().getMergeTimeMs())) {

@@ -87,6 +87,11 @@ final class ResizeGate {
         return misrouting;
     }
 
+    /** Returns the hashes that agree with all keys so far. */
+    List<Partitioner> getCandidates() {
+        return evidence.getCandidates();
+    }
+
     boolean hasStrayKey() {
         return strayKey != null;
     }

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import org.jspecify.annotations.Nullable;
 import dev.attest.program.LogicalTime;
 import java.util.ArrayDeque;
 
@@ -44,6 +45,11 @@ final class SendWindow {
             }
             chunkTimes.addLast(time);
         }
+    }
+
+    /** A partition that lags behind the counted records can be the one that holds the watermark, so it may send. */
+    boolean isFullFor(@Nullable LogicalTime sendTime) {
+        return isFull() && (sendTime == null || !stage.addDelay(sendTime).isBefore(chunkTimes.getFirst()));
     }
 
     boolean isFull() {

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.Objects;
 import dev.attest.api.InputMode;
 
 import dev.attest.log.Cursor;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * An input that is no stage. A record's time is the largest valid timestamp of its partition so far, or the partition's
  * <em>floor</em> if that is higher. The floor lets time pass a partition without records. If the task has several partitions
  * of the input, they are merged by timestamp and then count as one. A record then also waits for a floor of each empty one.
+ * If only emitted timestamps count, the partitions have {@link PartitionTimes} instead.
  */
 final class SourceCaller extends InputCaller {
     /** {@code floor} was computed before {@code endOffsets} and the {@code probe} for further partitions were requested, and applies from those offsets on. */
@@ -37,6 +39,11 @@ final class SourceCaller extends InputCaller {
     /** The timestamp of the record that waits for an empty partition, or -1. */
     private long blockedTimestampMs = -1;
 
+    private final Map<String, EventTimeState.Source> committedStates;
+
+    /** If this is not null, {@link #maxTimestampMs} and {@link #floor} are those of the selected partition. */
+    private @Nullable PartitionTimes partitionTimes;
+
     private long maxTimestampMs;
     private long headTimestampMs;
     private LogicalTime floor;
@@ -44,6 +51,7 @@ final class SourceCaller extends InputCaller {
     private boolean isTimedByEmission;
     private boolean hasUncommittedFloor;
     private boolean isStopping;
+    private LogicalTime stopTime = LogicalTime.MAX;
     private boolean isTrial;
     private final Map<InputRunner<?, ?>, Long> failedTrialOffsets = new HashMap<>();
 
@@ -52,8 +60,10 @@ final class SourceCaller extends InputCaller {
             int index,
             List<InputRunner<?, ?>> inputs,
             NodeClock clock,
-            EventTimeState.@Nullable Source committed) {
+            Map<String, EventTimeState.Source> committedStates) {
         super(input, index, inputs, clock);
+        this.committedStates = committedStates;
+        EventTimeState.Source committed = committedStates.get(input.getTopic());
         partitions = MergeGroup.listPartitions(input, inputs);
         merge = partitions.size() == 1 ? null : new MergeGroup(partitions, partitions);
         mayBeTried = input.getMode() == InputMode.UNTIMED && input.getBinding().findMaterializedStore() == null;
@@ -65,6 +75,9 @@ final class SourceCaller extends InputCaller {
 
     @Override
     boolean findHead() {
+        if (partitionTimes != null) {
+            return findHeadOfPartitions(partitionTimes);
+        }
         blockedTimestampMs = -1;
         boolean hasRecord = merge == null ? getQueue().fill() : selectPartition(merge);
         if (floorRequest != null
@@ -94,6 +107,43 @@ final class SourceCaller extends InputCaller {
         }
         setHead(LogicalTime.max(LogicalTime.fromTimestamp(headTimestampMs), floor));
         return hasRecord;
+    }
+
+    private boolean findHeadOfPartitions(PartitionTimes times) {
+        boolean hasRecord = selectPartition(Objects.requireNonNull(merge));
+        if (floorRequest != null && floorRequest.probe().poll() && applyToPartitions(floorRequest, times)) {
+            floorRequest = null;
+        }
+        if (hasRecord) {
+            times.selectPartition(getRunner());
+        }
+        maxTimestampMs = times.getSelected().maxTimestampMs;
+        floor = times.getSelected().floor;
+        setHead(LogicalTime.min(times.findMinTime(/* hasRecord= */ true), times.findMinTime(/* hasRecord= */ false)));
+        return hasRecord;
+    }
+
+    /** Gives the floor of {@code request} to the partitions that have reached their offsets, and returns whether no other can use it. */
+    private boolean applyToPartitions(FloorRequest request, PartitionTimes times) {
+        boolean isComplete = true;
+        for (int index = 0; index < partitions.size(); index++) {
+            PartitionTimes.Partition partition = times.getPartition(index);
+            if ((partition.isEmpty() || isStopping) && partition.getTime().isBefore(request.floor())) {
+                if (hasReachedOffset(index, request.endOffsets())) {
+                    partition.floor = request.floor();
+                    hasUncommittedFloor = true;
+                } else {
+                    isComplete = false;
+                }
+            }
+        }
+        return isComplete;
+    }
+
+    /** Returns the time at which the records of this source count for its {@link SendWindow}s, or null if each has its own. */
+    @Nullable
+    LogicalTime findSendTime() {
+        return partitionTimes == null ? null : partitionTimes.findMinTime(/* hasRecord= */ true);
     }
 
     /** Returns whether an empty partition can still receive a record before the selected one, and raises the floor to that time. */
@@ -190,7 +240,11 @@ final class SourceCaller extends InputCaller {
 
     @Override
     void completeCall() {
-        recordTimestamp(headTimestampMs);
+        if (partitionTimes != null) {
+            partitionTimes.completeCall();
+        } else {
+            recordTimestamp(headTimestampMs);
+        }
     }
 
     @Override
@@ -251,11 +305,32 @@ final class SourceCaller extends InputCaller {
 
     void setTimedByEmission(boolean value) {
         isTimedByEmission = value;
+        if (value && merge != null) {
+            PartitionTimes times = new PartitionTimes(partitions, new EventTimeState.Source(maxTimestampMs, floor), committedStates);
+            merge.setHold(partition -> isStopping && times.hasReached(partition, stopTime));
+            partitionTimes = times;
+        }
     }
 
     /** While the stages drain, a partition with a backlog gets floors too, because its timestamps can stand still. */
-    void setStopping(boolean value) {
-        isStopping = value;
+    void setStopTime(LogicalTime time) {
+        stopTime = time;
+        isStopping = time.isBefore(LogicalTime.MAX);
+    }
+
+    /** Holds the head, whose call has emitted a timestamp beyond the stop time. */
+    void stopAtHead() {
+        if (partitionTimes != null) {
+            partitionTimes.stopSelected(stopTime);
+            hasUncommittedFloor = true;
+        } else {
+            raiseFloor(stopTime);
+        }
+    }
+
+    /** Returns the timestamp that all partitions have reached, without their floors. */
+    long getCommonTimestampMs() {
+        return partitionTimes == null ? maxTimestampMs : partitionTimes.findMinTimestampMs();
     }
 
     long getMaxTimestampMs() {
@@ -264,6 +339,9 @@ final class SourceCaller extends InputCaller {
 
     void recordTimestamp(long timestampMs) {
         maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
+        if (partitionTimes != null) {
+            partitionTimes.getSelected().maxTimestampMs = maxTimestampMs;
+        }
     }
 
     @Override
@@ -283,8 +361,10 @@ final class SourceCaller extends InputCaller {
 
     /** Returns whether {@link #requestFloor} could advance the head towards {@code time}. */
     boolean needsFloor(LogicalTime time) {
-        return floorRequest == null
-                && (isStopping || !(isReady() || isWaiting()))
+        if (partitionTimes != null && !isStopping) {
+            return floorRequest == null && partitionTimes.findMinTime(/* hasRecord= */ false).isBefore(time);
+        }
+        return floorRequest == null && (isStopping || !(isReady() || isWaiting()))
                 && getHead().time().isBefore(time);
     }
 
@@ -300,6 +380,9 @@ final class SourceCaller extends InputCaller {
     void raiseFloor(LogicalTime time) {
         hasUncommittedFloor |= floor.isBefore(time);
         floor = LogicalTime.max(floor, time);
+        if (partitionTimes != null) {
+            partitionTimes.raiseFloors(time);
+        }
     }
 
     /** Returns whether the floor has risen since the last call of this method. */
@@ -309,7 +392,11 @@ final class SourceCaller extends InputCaller {
         return isRaised;
     }
 
-    EventTimeState.Source getState() {
-        return new EventTimeState.Source(maxTimestampMs, floor);
+    void saveStates(Map<String, EventTimeState.Source> states) {
+        if (partitionTimes != null) {
+            partitionTimes.saveStates(getTopic(), states);
+        } else {
+            states.put(getTopic(), new EventTimeState.Source(maxTimestampMs, floor));
+        }
     }
 }

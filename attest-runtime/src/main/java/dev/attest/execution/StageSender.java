@@ -68,7 +68,8 @@ final class StageSender extends RecordTransaction.Participant implements Destina
         if (emissions.isEmpty()) {
             transaction.enlist(this);
         }
-        emissions.add(new Emission(window, time, contentBytes + WaitingRecords.ENTRY_BYTES));
+        LogicalTime sendTime = untimedSource == null ? null : untimedSource.findSendTime();
+        emissions.add(new Emission(window, sendTime == null ? time : window.getStage().addDelay(sendTime), contentBytes + WaitingRecords.ENTRY_BYTES));
         if (lastHeader == null
                 || lastHeaderKey.callerIndex() != callKey.callerIndex()
                 || lastHeaderKey.time().compareTo(time) != 0) {
@@ -82,9 +83,9 @@ final class StageSender extends RecordTransaction.Participant implements Destina
         long validMs = transaction.callInterruptibly(
                 () -> source.getRunner().getChecks().toUndisputedTimeMs(timestampMs));
         long timeMs = Math.max(Math.max(source.getMaxTimestampMs(), maxTimestampMs), validMs);
-        LogicalTime time = LogicalTime.max(callKey.time(), LogicalTime.fromTimestamp(timeMs));
+        LogicalTime time = LogicalTime.max(LogicalTime.max(callKey.time(), source.getPassedTime()), LogicalTime.fromTimestamp(timeMs));
         if (!time.isBefore(progress.getStopTime())) {
-            source.raiseFloor(progress.getStopTime());
+            source.stopAtHead();
             throw transaction.interruptCall(PendingAnswerException.REPETITION);
         }
         if (source.isBelowFloor(timeMs)) {

@@ -45,7 +45,7 @@ final class TaskProgress {
     void beginSlice(LogQueries queries) {
         stopTime = queries.getWatermarks().getStopTime();
         bufferBytes = queries.getStageBufferBytes();
-        callers.sources.forEach(source -> source.setStopping(stopTime.isBefore(LogicalTime.MAX)));
+        callers.sources.forEach(source -> source.setStopTime(stopTime));
     }
 
     /** See {@link Watermarks#getStopTime}. */

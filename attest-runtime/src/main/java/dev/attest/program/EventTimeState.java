@@ -1,5 +1,6 @@
 package dev.attest.program;
 
+import org.apache.kafka.common.TopicPartition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.io.RecordCodec;
 import java.util.Base64;
@@ -30,6 +31,7 @@ public record EventTimeState(
     public static final String ADDED_NODES_ATTRIBUTE = "stage-added-nodes";
 
     private static final String STORE_PREFIX = "store ";
+    private static final String PARTITION_SEPARATOR = "@";
 
     public EventTimeState(
             Map<String, OrderKey> lastKeys,
@@ -59,6 +61,11 @@ public record EventTimeState(
         return "topic ".concat(topic);
     }
 
+    /** Names the entry of {@link #sources} for a partition that has a time of its own. */
+    public static String namePartition(TopicPartition partition) {
+        return partition.topic() + PARTITION_SEPARATOR + partition.partition();
+    }
+
     /** {@code storeName} is the name in the application's definition. */
     public static String nameStore(String storeName) {
         return STORE_PREFIX.concat(storeName);
@@ -83,7 +90,7 @@ public record EventTimeState(
     public EventTimeState removeSource(String topic) {
         EventTimeState copy = new EventTimeState(new TreeMap<>(lastKeys), new TreeMap<>(sources), stages, highestTime);
         copy.lastKeys.remove(nameTopic(topic));
-        copy.sources.remove(topic);
+        copy.sources.keySet().removeIf(name -> name.equals(topic) || name.startsWith(topic + PARTITION_SEPARATOR));
         return copy;
     }
 

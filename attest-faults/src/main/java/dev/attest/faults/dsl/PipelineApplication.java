@@ -32,6 +32,7 @@ public final class PipelineApplication {
     private static final String TIME_HEADER = "time";
     private static final String PARTITION_HEADER = "partition";
     private static final long EXTRACTOR_LEAD_MS = 600_000;
+    private static final long PARTITION_LEAD_MS = 200_000;
     private static final Topic<String, Long> LATE = createTopic(Pipeline.LATE);
 
     private final StreamsBuilder builder = new StreamsBuilder();
@@ -55,14 +56,14 @@ public final class PipelineApplication {
                 : application;
     }
 
-    /** The Kafka timestamp of a record for an extractor has the right order, but would close every window. */
+    /** The Kafka timestamps of the records for an extractor put one partition after the other, and would close every window. */
     public static ProducerRecord<String, Long> createRecord(Pipeline pipeline, Event input) {
         boolean isExtracted = pipeline.extractsTimestamps() && input.topic().equals(Pipeline.LEFT);
         int partition = PipelineGenerator.selectPartition(input.key(), pipeline.getPartitionCount(input.topic()));
         return new ProducerRecord<>(
                 input.topic(),
                 partition,
-                isExtracted ? input.callTimeMs() + EXTRACTOR_LEAD_MS : input.timestampMs(),
+                isExtracted ? input.callTimeMs() + EXTRACTOR_LEAD_MS + PARTITION_LEAD_MS * partition : input.timestampMs(),
                 input.key(),
                 input.value(),
                 List.of(
