@@ -1,5 +1,7 @@
 package dev.attest.api;
 
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ public final class ApplicationBuilder {
     private final Map<String, List<Resource>> handlerUses = new HashMap<>();
     private final Map<Topic<?, ?>, Duration> feedbackDelays = new HashMap<>();
     private final Map<String, Duration> handlerDelays = new HashMap<>();
+    private final Map<String, Duration> rowRetentions = new HashMap<>();
     private final SortedMap<String, Setting> settings = new TreeMap<>();
     private @Nullable Supplier<List<Resource>> lastCallerUses;
     private @Nullable String deadLetterTopic;
@@ -215,6 +218,19 @@ public final class ApplicationBuilder {
                     + "; expected timers or windows that were added, and 0 or more");
         }
         handlerDelays.compute(spec.name(), (name, previous) -> delay.isZero() ? null : delay);
+        return this;
+    }
+
+    /**
+     * Keeps the rows that the input of {@code table} replaces, so that {@link KeyValueStore#getAt} covers {@code delay} and the {@linkplain
+     * #setMaxDelay maximum delay}, or at least 5 s, before stream time. The longest delay counts. It applies from feature level 5 on, and not with {@link #addErasure}.
+     */
+    public ApplicationBuilder retainRows(KeyValueSpec<?, ?> table, Duration delay) {
+        if (!stores.contains(table) || delay.isNegative()) {
+            throw new IllegalArgumentException("retainRows() has store " + table.name() + " and delay " + delay
+                    + "; expected a store that was added, and 0 or more");
+        }
+        rowRetentions.merge(table.name(), delay, BinaryOperator.maxBy(Comparator.naturalOrder()));
         return this;
     }
 
@@ -459,7 +475,7 @@ public final class ApplicationBuilder {
                         copyUses(inputUses),
                         copyUses(handlerUses),
                         Map.copyOf(feedbackDelays),
-                        Map.copyOf(handlerDelays),
+                        Map.copyOf(handlerDelays), Map.copyOf(rowRetentions),
                         maxDelay,
                         requiresDeterminism),
                 Collections.unmodifiableSortedMap(new TreeMap<>(settings)),

@@ -7,6 +7,14 @@ import org.jspecify.annotations.Nullable;
  * while it is consumed. Byte arrays that are passed in must not be modified afterwards.
  */
 public interface KeyValueStore<K, V> extends ReadOnlyKeyValueStore<K, V> {
+    /**
+     * Returns the value that {@code key} had at {@code timestampMs}, if {@link ApplicationBuilder#retainRows} covers that time. Otherwise it
+     * is like {@link #get}.
+     */
+    default @Nullable V getAt(K key, long timestampMs) {
+        return get(key);
+    }
+
     /** Announces a {@code get}, so that the lookups of many records overlap. It never changes an answer. */
     void prefetch(K key);
 

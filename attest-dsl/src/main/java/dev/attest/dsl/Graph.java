@@ -1,5 +1,6 @@
 package dev.attest.dsl;
 
+import java.time.Duration;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.EventTimeSpec;
@@ -75,6 +76,8 @@ final class Graph {
     private final Set<String> hashedOutputs = new HashSet<>();
     private final Map<String, List<Shape<?, ?>>> writtenStreams = new HashMap<>();
     private final List<Map.Entry<String, Shape<?, ?>>> unstagedInputs = new ArrayList<>();
+    private final Map<KeyValueSpec<?, ?>, Topic<?, ?>> tableTopics = new HashMap<>();
+    private final List<Map.Entry<KeyValueSpec<?, ?>, Shape<?, ?>>> lookups = new ArrayList<>();
     private final Map<String, Integer> countsByOperation = new HashMap<>();
 
     /** Whether a result depends on the order of two inputs, although the job may have no store that depends on time. */
@@ -212,6 +215,26 @@ final class Graph {
         unstagedInputs.add(Map.entry(label, stream));
     }
 
+    /** Declares that {@code store} has the rows of {@code topic}, directly or through a stage. */
+    void addTableTopic(KeyValueSpec<?, ?> store, Topic<?, ?> topic) {
+        tableTopics.put(store, topic);
+    }
+
+    /** Declares that the records of {@code stream} read {@code table} as of their timestamps. */
+    void addLookup(KeyValueSpec<?, ?> table, Shape<?, ?> stream) {
+        lookups.add(Map.entry(table, stream));
+    }
+
+    /** An aggregate or a delayed result is written at a later time than its timestamp, so its history would hide it from its readers. */
+    private void retainRows(ApplicationBuilder builder) {
+        for (var lookup : lookups) {
+            Topic<?, ?> topic = tableTopics.get(lookup.getKey());
+            if (topic != null && computeWriterDelayMs(topic) == 0) {
+                builder.retainRows(lookup.getKey(), Duration.ofMillis(lookup.getValue().computeTotalDelayMs()));
+            }
+        }
+    }
+
     void requireOrder() {
         needsOrder = true;
     }
@@ -244,6 +267,7 @@ final class Graph {
             }
         }
         descriptions.forEach(builder::describeStore);
+        retainRows(builder);
         callers.stream()
                 .filter(caller -> caller.step().isOmitted())
                 .forEach(caller -> outputs.remove(identifyTopic(Objects.requireNonNull(caller.input()))));

@@ -496,12 +496,13 @@ public final class KStream<K, V> {
             boolean keepsUnmatched) {
         table.toStream().checkBuilder(graph, label);
         graph.requireOrder();
+        graph.addLookup(table.getStore(), shape);
         Step<K, R> added = new Step<K, R>(label).addResources(table.getStore());
         return addStep(added, shape.<R>withValueSerde(null), (task, next) -> {
             KeyValueStore<G, T> rows = task.getKeyValueStore(table.getStore());
             return (key, value, timestampMs, headers) -> {
                 G rowKey = selector.apply(key, value);
-                T row = rowKey == null ? null : rows.get(rowKey);
+                T row = rowKey == null ? null : rows.getAt(rowKey, timestampMs);
                 if (row != null || keepsUnmatched) {
                     next.accept(key, joiner.apply(value, row), timestampMs, headers);
                 }

@@ -71,8 +71,8 @@ public final class StreamsBuilder {
     public <K, V> KTable<K, V> table(Topic<K, V> topic) {
         String label = graph.createLabel("table", topic.name());
         return topic.hasAnyPartitionCount()
-                ? addTable(label, topic.name(), addForwarder(label, topic, Partitioning.KEY_HASH))
-                : addTable(label, topic.name(), topic);
+                ? addTable(label, topic, addForwarder(label, topic, Partitioning.KEY_HASH))
+                : addTable(label, topic, topic);
     }
 
     /**
@@ -82,7 +82,7 @@ public final class StreamsBuilder {
     public <K, V> GlobalKTable<K, V> globalTable(Topic<K, V> topic) {
         String label = graph.createLabel("globalTable", topic.name());
         Topic<K, V> stage = addForwarder(label, topic.withAnyPartitionCount(), Partitioning.BROADCAST);
-        return new GlobalKTable<>(addTable(label, topic.name(), stage));
+        return new GlobalKTable<>(addTable(label, topic, stage));
     }
 
     /** Returns a new stage that gets the rows of {@code topic}. */
@@ -100,10 +100,12 @@ public final class StreamsBuilder {
         return stage;
     }
 
-    private <K, V> KTable<K, V> addTable(String label, String name, Topic<K, V> topic) {
+    /** {@code topic} is {@code source}, or the stage that gets its rows. */
+    private <K, V> KTable<K, V> addTable(String label, Topic<K, V> source, Topic<K, V> topic) {
         KeyValueSpec<K, V> store =
-                graph.addStore(label, () -> KeyValueSpec.of(name, topic.keySerde(), topic.valueSerde()));
+                graph.addStore(label, () -> KeyValueSpec.of(source.name(), topic.keySerde(), topic.valueSerde()));
         graph.describeTable(store, topic);
+        graph.addTableTopic(store, source);
         Step<K, V> step = new Step<K, V>(label).addResources(store).markTerminal();
         graph.addCaller(
                 Graph.CallerKind.TABLE,

@@ -1,5 +1,10 @@
 package dev.attest.testkit;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.BiFunction;
+import java.util.ArrayList;
+import java.util.List;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +25,6 @@ class TableJoinTimeTest {
     private final StreamsBuilder builder = new StreamsBuilder();
 
     @Test
-    @KnownBug("later price")
     void recordThatArrivesAfterALaterRowJoinsItsOwn() {
         TestDriver driver = startJoin(builder.stream(ORDERS));
         driver.processInput();
@@ -31,7 +35,6 @@ class TableJoinTimeTest {
     }
 
     @Test
-    @KnownBug("later price")
     void windowResultJoinsTheRowOfItsTimestamp() {
         TestDriver driver = startJoin(builder.stream(ORDERS)
                 .windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(1), ofMillis(100)))
@@ -51,6 +54,49 @@ class TableJoinTimeTest {
         driver.send(ORDERS, "key", "", 15);
 
         assertOwnPrice(driver);
+    }
+
+    @Test
+    @KnownBug("later price")
+    void recordBeyondTheMaximumDelayJoinsItsOwnRow() {
+        TestDriver driver = startJoin(builder.stream(ORDERS));
+        driver.send(PRICES, "other", "", 10_000);
+        driver.processInput();
+        driver.send(ORDERS, "key", "", 15);
+
+        assertOwnPrice(driver);
+    }
+
+    /** Each window's result has the timestamp 100 * index + 99, and runs 20 s later, after a rebuild. */
+    @ParameterizedTest
+    @ValueSource(strings = {"table", "staged stream", "staged table", "global table"})
+    void windowResultsJoinTheRowsOfTheirTimestampsAfterALongGracePeriod(String kind) {
+        KStream<String, String> orders = builder.stream(ORDERS);
+        KStream<String, String> results = (kind.equals("staged stream") ? orders.repartition("stage") : orders)
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(100), ofMillis(20_000)))
+                .reduce("windows", String::concat)
+                .toStream();
+        BiFunction<String, String, String> joiner = (order, price) -> order + "=" + price;
+        (kind.equals("global table")
+                        ? results.leftJoin("priced", builder.globalTable(PRICES), (key, order) -> key, joiner)
+                        : results.leftJoin("priced", builder.table(kind.equals("staged table") ? PRICES.withAnyPartitionCount() : PRICES), joiner))
+                .to(OUTPUT);
+        TestDriver driver = new TestDriver(builder.build());
+        List<String> expected = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            String price = index % 3 == 0 ? null : "price" + index;
+            driver.send(ORDERS, "key", "order" + index, 100L * index + 1);
+            driver.send(PRICES, "key", price, 100L * index + 99);
+            driver.send(PRICES, "key", "too late", 100L * index + 100);
+            expected.add("order" + index + "=" + price);
+        }
+        driver.send(PRICES, "other", "", 19_000);
+        driver.send(ORDERS, "other", "", 19_000);
+        driver.processInput();
+        driver.crashAndRebuild();
+        driver.send(ORDERS, "other", "", 30_000);
+
+        assertThat(driver.readOutput(OUTPUT)).extracting(InputRecord::getValue).isEqualTo(expected);
     }
 
     private TestDriver startJoin(KStream<String, String> orders) {

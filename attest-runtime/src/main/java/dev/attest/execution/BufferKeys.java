@@ -18,6 +18,9 @@ final class BufferKeys {
     static final byte VERSION_END = 19;
     static final byte MERGE_TIME = 20;
 
+    /** Only in the store of {@link RowHistory}. */
+    static final byte WRITE_TIME = 21;
+
     static final int PREFIX_BYTES = Long.BYTES + 2;
     static final int TIME_BYTES = Long.BYTES + 2 * Integer.BYTES;
 

@@ -176,7 +176,8 @@ final class TaskExecution implements Execution {
                 input.getChecks().resetTimestampLimit();
             }
             scope.setRemovalApplied(false);
-            return order.runSlices() || hasWorked;
+            hasWorked |= order.runSlices();
+            return purgeHistory(order.getMinCallTimeMs()) || hasWorked;
         } catch (PositionLostException e) {
             if (!tables.getRestart().tryRestart(e)) {
                 throw e;
@@ -185,6 +186,11 @@ final class TaskExecution implements Execution {
         } finally {
             scope.getAccess().exit();
         }
+    }
+
+    private boolean purgeHistory(long minCallTimeMs) {
+        RowHistory history = scope.findHistory();
+        return history != null && slices.runSlice(() -> history.purgeVersion(minCallTimeMs) ? 1 : 0);
     }
 
     @Override

@@ -62,6 +62,7 @@ final class TaskScope implements TaskContext {
     private final List<StoreDefinition> windowedSets;
     private final StoreMigrations migrations;
     private final TypedStores stores;
+    private final @Nullable RowHistory history;
     private final TaskTime time;
     private final TaskOrigin origin;
     private final TimeJumpReporter jumpReporter;
@@ -118,6 +119,7 @@ final class TaskScope implements TaskContext {
                 .toList();
         stores = new TypedStores(
                 applicationId, definitions, this::getEntries, migrations::getClosedEndMs, time, getAccess());
+        history = definitions.contains(RowHistory.STORE) ? new RowHistory(application, stores, this) : null;
         partitionCheck = application.partitionCheck() == null
                 ? null
                 : new StatePartitionCheck(application.partitionCheck(), this, taskCount, context);
@@ -247,7 +249,9 @@ final class TaskScope implements TaskContext {
     @Override
     public <K, V> KeyValueStore<K, V> getKeyValueStore(KeyValueSpec<K, V> spec) {
         recordLookup(spec);
-        return stores.openKeyValueStore(spec);
+        TypedKeyValueStore<K, V> store = stores.openKeyValueStore(spec);
+        store.setHistory(history == null ? null : history.findTable(spec));
+        return store;
     }
 
     @Override
@@ -471,6 +475,11 @@ final class TaskScope implements TaskContext {
 
     StoreMigrations getMigrations() {
         return migrations;
+    }
+
+    @Nullable
+    RowHistory findHistory() {
+        return history;
     }
 
     TypedStores getStores() {

@@ -127,6 +127,11 @@ public final class TaskTime {
         streamTimeMs = Math.max(streamTimeMs, timeMs);
     }
 
+    /** Returns the time of the current record, or -1 if it has no valid one. */
+    long getRecordTimeMs() {
+        return recordTimeMs;
+    }
+
     long getWriteTimeMs() {
         return Math.max(getVisibleTimeMs(), minWriteTimeMs);
     }

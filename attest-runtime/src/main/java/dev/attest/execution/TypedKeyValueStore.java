@@ -14,6 +14,7 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     private final StoreCodec<V> values;
     private final AccessScope access;
     private final Scans scans = new Scans();
+    private RowHistory.@Nullable Table history;
 
     TypedKeyValueStore(KeyValueBuffer entries, StoreCodec<K> keys, StoreCodec<V> values, AccessScope access) {
         this.access = access;
@@ -26,6 +27,20 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     public @Nullable V get(K key) {
         byte[] stored = entries.get(keys.encode(key));
         return stored == null || !isLive(stored) ? null : values.decode(extractValue(stored));
+    }
+
+    @Override
+    public final @Nullable V getAt(K key, long timestampMs) {
+        if (history == null) {
+            return get(key);
+        }
+        byte[] keyBytes = keys.encode(key);
+        byte[] stored = history.findRow(keyBytes, timestampMs, entries.get(keyBytes));
+        return stored == null || !isLive(stored) ? null : values.decode(extractValue(stored));
+    }
+
+    final void setHistory(RowHistory.@Nullable Table value) {
+        history = value;
     }
 
     @Override

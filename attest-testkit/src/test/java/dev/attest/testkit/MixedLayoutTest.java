@@ -138,6 +138,7 @@ class MixedLayoutTest {
                                 record.requireKey(), record.getTimestampMs(), () -> 0L, count -> count + 1);
                     };
                 })
+                .uses(COUNTS)
                 .addWindows(COUNTS, task -> {
                     var output = task.getOutput(Fixtures.OUTPUT);
                     return (key, window, count) -> output.emit(key, count.toString());

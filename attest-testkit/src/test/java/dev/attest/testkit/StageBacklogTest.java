@@ -379,7 +379,7 @@ class StageBacklogTest {
                                                 : "null");
                     }
                 })
-                .uses(sessions)
+                .uses(sessions, TABLE)
                 .addRepartition(STAGE, Processors.forward(OUTPUT));
         Application extended = createVersion
                 .get()

@@ -1,5 +1,6 @@
 package dev.attest.faults.dsl;
 
+import dev.attest.api.EventTimeSpec;
 import dev.attest.faults.dsl.Operation.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -122,8 +123,11 @@ public final class PipelineModel {
 
     private Stream<Event> joinRow(Event event, Kind kind) {
         String key = kind.isGlobalJoin() ? Functions.selectKey(event.requireValue()) : event.key();
+        boolean hasHistory = kind != Kind.COUNT_TABLE_JOIN
+                && event.callTimeMs() - event.timestampMs() <= EventTimeSpec.DEFAULT_MAX_DELAY.toMillis();
+        long timeMs = hasHistory ? event.timestampMs() : event.callTimeMs();
         List<Event> rows = selectInputs(Pipeline.ROWS).stream()
-                .filter(row -> row.key().equals(key) && row.callTimeMs() < event.callTimeMs())
+                .filter(row -> row.key().equals(key) && row.callTimeMs() <= timeMs)
                 .toList();
         Long row = null;
         if (!rows.isEmpty()) {

@@ -54,12 +54,31 @@ class KafkaStreamsComparisonTest {
                 // Kafka Streams throws at the first record of a window of one millisecond.
                 continue;
             }
+            if (kind.readsRows()) {
+                pipeline = sortStreamTimestamps(pipeline);
+            }
 
             assertThat(selectComparable(PipelineDriver.runPipeline(pipeline, seed), kind))
                     .as("seed %d: %s", seed, pipeline)
                     .isNotEmpty()
                     .containsExactlyInAnyOrderElementsOf(selectComparable(runKafkaStreams(pipeline), kind));
         }
+    }
+
+    /** Kafka Streams gives a record that is out of order a later row. {@link DslModelTest} covers such records. */
+    private static Pipeline sortStreamTimestamps(Pipeline pipeline) {
+        return new Pipeline(
+                pipeline.taskCount(),
+                pipeline.inputCounts(),
+                pipeline.extractsTimestamps(),
+                pipeline.isRightRepartitioned(),
+                pipeline.operations(),
+                pipeline.inputs().stream()
+                        .map(event -> event.topic().equals(Pipeline.LEFT)
+                                ? new Event(event.topic(), event.key(), event.value(), event.callTimeMs(), event.callTimeMs())
+                                : event)
+                        .toList(),
+                pipeline.endTimeMs());
     }
 
     /** Kafka Streams has no late output, and gives a running aggregate the largest timestamp of its records. */
