@@ -24,7 +24,7 @@ When the level reaches 5, the coordinator appends one definition, and every task
 
 ## What it cannot see
 
-A Serde's configuration, a change inside its class, and one lambda in place of another: their generated names differ between builds. The two sides of a join can be swapped if their Serdes and durations are equal.
+A Serde's configuration, a change inside its class, and one lambda in place of another: their generated names differ between builds. The two sides of a join could be swapped, until [their origins](swapped-join-sides.md) were recorded.
 
 ## Wrong guess
 

@@ -14,7 +14,7 @@
 | Remove the record provisionally, hold the commit for 5 s, and call it again | Repeats no valid record, but the second call sees a later state, and every wait for a commit would have to tolerate the hold |
 | A trial that is never committed (chosen) | It equals a crash, which every part already handles, and needs nothing of the order of calls |
 
-The first three rejected designs were worked out against the code, and not run.
+The four rejected designs were worked out against the code, and not run.
 
 **Tests.** `RepeatedFailureTest`: the outage; 20 failures without a stack trace; 100 bad records among 1,000, with and without an ordered stage, where 450 valid ones fail only in the trial; and single bad records, which start no trial.
 

@@ -1,11 +1,10 @@
 package dev.attest.api;
 
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -42,6 +42,7 @@ public final class ApplicationBuilder {
     private final Map<String, List<Resource>> handlerUses = new HashMap<>();
     private final Map<Topic<?, ?>, Duration> feedbackDelays = new HashMap<>();
     private final Map<String, Duration> handlerDelays = new HashMap<>();
+    private final Map<String, Duration> inputDelays = new HashMap<>();
     private final Map<String, Duration> rowRetentions = new HashMap<>();
     private final SortedMap<String, Setting> settings = new TreeMap<>();
     private @Nullable Supplier<List<Resource>> lastCallerUses;
@@ -219,6 +220,15 @@ public final class ApplicationBuilder {
         }
         handlerDelays.compute(spec.name(), (name, previous) -> delay.isZero() ? null : delay);
         return this;
+    }
+
+    /**
+     * Like {@link #delayHandler(StoreSpec, Duration)}, for timers whose times already allow for results that are {@code inputDelay} late, as
+     * a grace period does. A version that shortens the delays then keeps the timers behind the steps that feed them.
+     */
+    public ApplicationBuilder delayHandler(TimerSpec<?> spec, Duration delay, Duration inputDelay) {
+        inputDelays.put(spec.name(), inputDelay);
+        return delayHandler(spec, delay);
     }
 
     /**
@@ -475,7 +485,9 @@ public final class ApplicationBuilder {
                         copyUses(inputUses),
                         copyUses(handlerUses),
                         Map.copyOf(feedbackDelays),
-                        Map.copyOf(handlerDelays), Map.copyOf(rowRetentions),
+                        Map.copyOf(handlerDelays),
+                        Map.copyOf(inputDelays),
+                        Map.copyOf(rowRetentions),
                         maxDelay,
                         requiresDeterminism),
                 Collections.unmodifiableSortedMap(new TreeMap<>(settings)),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param handlerUses the same, by the name of the timers or windows
  * @param feedbackDelays by stage, the delay of {@link ApplicationBuilder#addFeedback}
  * @param handlerDelays by the name of the timers or windows, the positive delay of {@link ApplicationBuilder#delayHandler}
+ * @param inputDelays by the name of the timers, the last argument of {@link ApplicationBuilder#delayHandler(TimerSpec, Duration, Duration)}
  * @param rowRetentions by the name of a key-value store, the delay of {@link ApplicationBuilder#retainRows}
  * @param maxDelay see {@link ApplicationBuilder#setMaxDelay}; null if it is not set
  * @param requiresDeterminism see {@link ApplicationBuilder#requireDeterminism}
@@ -21,6 +22,7 @@ public record EventTimeSpec(
         Map<String, List<Resource>> handlerUses,
         Map<Topic<?, ?>, Duration> feedbackDelays,
         Map<String, Duration> handlerDelays,
+        Map<String, Duration> inputDelays,
         Map<String, Duration> rowRetentions,
         @Nullable Duration maxDelay,
         boolean requiresDeterminism) {
@@ -28,7 +30,8 @@ public record EventTimeSpec(
     public static final Duration DEFAULT_MAX_DELAY = Duration.ofSeconds(5);
 
     /** Declares nothing. */
-    public static final EventTimeSpec DEFAULT = new EventTimeSpec(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), null, false);
+    public static final EventTimeSpec DEFAULT =
+            new EventTimeSpec(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), null, false);
 
     /** Describes an application without delayed handlers or retained rows. */
     public EventTimeSpec(
@@ -37,7 +40,7 @@ public record EventTimeSpec(
             Map<Topic<?, ?>, Duration> feedbackDelays,
             @Nullable Duration maxDelay,
             boolean requiresDeterminism) {
-        this(inputUses, handlerUses, feedbackDelays, Map.of(), Map.of(), maxDelay, requiresDeterminism);
+        this(inputUses, handlerUses, feedbackDelays, Map.of(), Map.of(), Map.of(), maxDelay, requiresDeterminism);
     }
 
     /** Returns {@link #maxDelay}, or {@link #DEFAULT_MAX_DELAY} if that is not set. */

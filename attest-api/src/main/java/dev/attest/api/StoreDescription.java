@@ -1,5 +1,6 @@
 package dev.attest.api;
 
+import java.util.List;
 import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param valueSerde likewise
  * @param layout how the step arranges the entries, or empty if it stores plain values. It can never change
  * @param tableInput the input whose latest rows the store holds, or null
+ * @param origins the inputs whose records it holds, if no other store may take those over in exchange for its own
  */
 public record StoreDescription(
         String name,
@@ -19,4 +21,5 @@ public record StoreDescription(
         Serde<?> keySerde,
         Serde<?> valueSerde,
         String layout,
-        @Nullable Topic<?, ?> tableInput) {}
+        @Nullable Topic<?, ?> tableInput,
+        List<Topic<?, ?>> origins) {}

@@ -1,6 +1,5 @@
 package dev.attest.dsl;
 
-import java.time.Duration;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.EventTimeSpec;
@@ -11,6 +10,7 @@ import dev.attest.api.StoreDescription;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -153,12 +153,17 @@ final class Graph {
 
     /** Records what the entries of {@code store} mean. The texts are stored, so they must be the same in every release. */
     void describeStore(StoreSpec store, String operation, Serde<?> keySerde, Serde<?> valueSerde, String layout) {
-        descriptions.add(new StoreDescription(store.name(), operation, keySerde, valueSerde, layout, null));
+        describeStore(new StoreDescription(store.name(), operation, keySerde, valueSerde, layout, null, List.of()));
+    }
+
+    void describeStore(StoreDescription description) {
+        descriptions.add(description);
     }
 
     /** Records that {@code store} has the latest rows of {@code input}. */
     void describeTable(StoreSpec store, Topic<?, ?> input) {
-        descriptions.add(new StoreDescription(store.name(), "", input.keySerde(), input.valueSerde(), "", input));
+        descriptions.add(
+                new StoreDescription(store.name(), "", input.keySerde(), input.valueSerde(), "", input, List.of()));
     }
 
     void addOutput(String label, Topic<?, ?> topic, Partitioning partitioning) {
@@ -230,7 +235,8 @@ final class Graph {
         for (var lookup : lookups) {
             Topic<?, ?> topic = tableTopics.get(lookup.getKey());
             if (topic != null && computeWriterDelayMs(topic) == 0) {
-                builder.retainRows(lookup.getKey(), Duration.ofMillis(lookup.getValue().computeTotalDelayMs()));
+                builder.retainRows(
+                        lookup.getKey(), Duration.ofMillis(lookup.getValue().computeTotalDelayMs()));
             }
         }
     }

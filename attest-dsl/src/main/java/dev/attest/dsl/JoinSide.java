@@ -3,9 +3,11 @@ package dev.attest.dsl;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.Resource;
+import dev.attest.api.StoreDescription;
 import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Timers;
+import dev.attest.api.Topic;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -47,17 +49,20 @@ final class JoinSide<K, V> {
             String name,
             Serde<K> keySerde,
             Serde<V> valueSerde,
+            List<Topic<?, ?>> origins,
             long afterMs,
             long graceMs) {
         delayMs = afterMs + graceMs + 1;
         entrySpec = graph.addStore(
                 label, () -> KeyValueSpec.of(name, TimedKey.createSerde(keySerde), createEntrySerde(valueSerde)));
-        graph.describeStore(
-                entrySpec,
+        graph.describeStore(new StoreDescription(
+                entrySpec.name(),
                 "join",
                 keySerde,
                 valueSerde,
-                "records that match for " + afterMs + " ms with a grace period of " + graceMs + " ms");
+                "records that match for " + afterMs + " ms with a grace period of " + graceMs + " ms",
+                null,
+                origins));
         keySpec = graph.addStore(label, () -> KeyValueSpec.of(name + "-keys", keySerde, KEY_STATES));
         timerSpec = graph.addStore(label, () -> TimerSpec.of(name + "-timers-" + delayMs, keySerde));
     }

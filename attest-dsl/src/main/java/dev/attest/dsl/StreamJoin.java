@@ -33,6 +33,7 @@ final class StreamJoin<K, V, W, R> {
     private final Graph graph;
     private final String label;
     private final Serde<K> keySerde;
+    private final long inputDelayMs;
     private final long graceMs;
     private final Step<K, R> results;
     private final LongSupplier extraDelayMs;
@@ -49,7 +50,7 @@ final class StreamJoin<K, V, W, R> {
         label = graph.createLabel(kind.operation, name);
         rightStream.checkBuilder(graph, label);
         keySerde = (leftStream.getShape().keySerde() == null ? rightStream : leftStream).getKeySerde(label);
-        long inputDelayMs =
+        inputDelayMs =
                 Math.max(leftStream.getShape().delayMs(), rightStream.getShape().delayMs());
         graceMs = windows.grace().toMillis() + inputDelayMs;
         extraDelayMs = leftStream.getShape().combineExtraDelays(rightStream.getShape());
@@ -87,7 +88,14 @@ final class StreamJoin<K, V, W, R> {
             String name, KStream<K, T> stream, long beforeMs, long afterMs, boolean keepsUnmatched) {
         KStream<K, T> input = stream.withKeySerde(keySerde).requirePartitioned(label, name);
         JoinSide<K, T> side = new JoinSide<>(
-                graph, label, name, keySerde, input.getShape().requireValueSerde(label), afterMs, graceMs);
+                graph,
+                label,
+                name,
+                keySerde,
+                input.getShape().requireValueSerde(label),
+                input.getShape().sources(),
+                afterMs,
+                graceMs);
         return new Input<>(name, input, side, beforeMs, afterMs, keepsUnmatched);
     }
 
@@ -127,7 +135,10 @@ final class StreamJoin<K, V, W, R> {
                                 }
                             });
                         })
-                        .delayHandler(own.side().getTimerSpec(), Duration.ofMillis(extraDelayMs.getAsLong())));
+                        .delayHandler(
+                                own.side().getTimerSpec(),
+                                Duration.ofMillis(extraDelayMs.getAsLong()),
+                                Duration.ofMillis(inputDelayMs)));
     }
 
     private <T, U> Sink<K, T> openSink(

@@ -4,6 +4,7 @@ import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Resource;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.TaskContext;
+import dev.attest.api.TimerSpec;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -76,8 +77,14 @@ record WindowAggregation<K, V, A>(
                 new Step<K, WindowResults.Result<A>>("results(" + name + ")").addResources(stores);
         getGraph().addCaller(Graph.CallerKind.HANDLER, handler, null, builder -> {
             declaration.accept(builder, task -> WindowResults.createReceiver(handler.openSuccessors(task)));
-            builder.delayHandler(
-                    handled, Duration.ofMillis(input.getShape().extraDelayMs().getAsLong()));
+            Duration extraDelay =
+                    Duration.ofMillis(input.getShape().extraDelayMs().getAsLong());
+            if (handled instanceof TimerSpec<?> timers) {
+                builder.delayHandler(
+                        timers, extraDelay, Duration.ofMillis(input.getShape().delayMs()));
+            } else {
+                builder.delayHandler(handled, extraDelay);
+            }
         });
         return new WindowResults<>(getGraph(), handler, input.getShape().withDelayMs(delayMs), serde);
     }

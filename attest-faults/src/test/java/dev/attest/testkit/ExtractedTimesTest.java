@@ -54,7 +54,9 @@ class ExtractedTimesTest {
             }
             if (count % 2 == 0) {
                 var termination = worker.requestStop();
-                assertThat(job.scheduler.runUntil(termination::isDone, 10_000)).as("the drain").isTrue();
+                assertThat(job.scheduler.runUntil(termination::isDone, 10_000))
+                        .as("the drain")
+                        .isTrue();
             }
         }
         job.restartWorker();
@@ -62,8 +64,6 @@ class ExtractedTimesTest {
         assertOrderOfEachKey();
         assertThat(job.readValues(LATE)).isEmpty();
     }
-
-    
 
     /** The times fall, so a key's record in its new partition would otherwise overtake that in its former one. */
     @ParameterizedTest
@@ -77,7 +77,9 @@ class ExtractedTimesTest {
             addPartitions(count - job.getPartitionCount(INPUT));
             for (int index = 0; index < 300; index++) {
                 // Some producers still use the former count.
-                sendRecord(random.nextLong(1, 100_000 / count), count > TASK_COUNT && index < 100 && random.nextBoolean() ? count / 2 : count);
+                sendRecord(
+                        random.nextLong(1, 100_000 / count),
+                        count > TASK_COUNT && index < 100 && random.nextBoolean() ? count / 2 : count);
             }
         }
         job.restartWorker();
@@ -97,7 +99,9 @@ class ExtractedTimesTest {
 
     private void createJob(Topic<String, String> topic) {
         StreamsBuilder builder = new StreamsBuilder();
-        KStream<String, String> stream = builder.stream(topic, record -> Long.parseLong(getField(record.requireValue(), 0))).repartition("stage");
+        KStream<String, String> stream = builder.stream(
+                        topic, record -> Long.parseLong(getField(record.requireValue(), 0)))
+                .repartition("stage");
         stream.to(OUTPUT);
         stream.windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(10), ZERO))
                 .sideOutputLateData(LATE)

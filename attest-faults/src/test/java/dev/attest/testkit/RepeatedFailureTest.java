@@ -1,24 +1,24 @@
 package dev.attest.testkit;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.serialization.Serdes;
-import dev.attest.dsl.StreamsBuilder;
-import dev.attest.dsl.KStream;
-import java.util.stream.Stream;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
 import dev.attest.api.Processor;
 import dev.attest.api.Topic;
+import dev.attest.dsl.KStream;
+import dev.attest.dsl.StreamsBuilder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A series of bad records is dead-lettered quickly, and a short outage dead-letters nothing. */
 class RepeatedFailureTest {
@@ -77,14 +77,22 @@ class RepeatedFailureTest {
                 .toStream()
                 .mapValues(String::valueOf)
                 .to(OUTPUT);
-        SimulatedJob job = new SimulatedJob(builder.toApplicationBuilder().setDeadLetterTopic(DEAD_LETTERS.name()).build(), 1);
+        SimulatedJob job = new SimulatedJob(
+                builder.toApplicationBuilder()
+                        .setDeadLetterTopic(DEAD_LETTERS.name())
+                        .build(),
+                1);
         IntStream.range(0, 1_000).forEach(index -> job.sendRecord(INPUT, 0, "key", Integer.toString(index), index));
         job.restartWorker();
 
         assertThat(job.readValues(DEAD_LETTERS))
-                .isEqualTo(IntStream.range(0, 100).mapToObj(index -> Integer.toString(10 * index)).toList());
+                .isEqualTo(IntStream.range(0, 100)
+                        .mapToObj(index -> Integer.toString(10 * index))
+                        .toList());
         assertThat(job.readValues(OUTPUT))
-                .isEqualTo(IntStream.rangeClosed(1, 900).mapToObj(Integer::toString).toList());
+                .isEqualTo(IntStream.rangeClosed(1, 900)
+                        .mapToObj(Integer::toString)
+                        .toList());
     }
 
     @Test

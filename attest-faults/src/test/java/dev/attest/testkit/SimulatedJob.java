@@ -56,7 +56,10 @@ final class SimulatedJob {
     }
 
     int getPartitionCount(Topic<?, ?> topic) {
-        return cluster.describeTopics(List.of(topic.name())).topics().get(topic.name()).getPartitionCount();
+        return cluster.describeTopics(List.of(topic.name()))
+                .topics()
+                .get(topic.name())
+                .getPartitionCount();
     }
 
     /** Restarts the worker with {@code application}, and creates its added topics. */

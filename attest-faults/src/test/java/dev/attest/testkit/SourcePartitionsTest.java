@@ -1,15 +1,12 @@
 package dev.attest.testkit;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.serialization.Serdes;
-import dev.attest.api.Application;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.api.Application;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Topic;
@@ -19,7 +16,10 @@ import dev.attest.dsl.TimeWindows;
 import dev.attest.faults.KnownBug;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** How an input's records are spread over its partitions changes no result. */
 class SourcePartitionsTest {
@@ -88,7 +88,8 @@ class SourcePartitionsTest {
         job.sendRecord(shared, 0, "b", "", 1_000);
 
         assertThat(job.readValues(LATE)).as("late records").isEmpty();
-        assertThatThrownBy(job.restartWorker()::throwNextHalt).hasMessageContainingAll("shared", "requireDeterminism()");
+        assertThatThrownBy(job.restartWorker()::throwNextHalt)
+                .hasMessageContainingAll("shared", "requireDeterminism()");
     }
 
     @Test
@@ -96,7 +97,8 @@ class SourcePartitionsTest {
         Topic<String, String> shared = SimulatedJob.createTopic("shared");
         builder.stream(INPUT).to(shared);
         addWindows(builder.stream(shared));
-        SimulatedJob job = new SimulatedJob(builder.toApplicationBuilder().requireDeterminism(ofMillis(100)).build(), 1);
+        SimulatedJob job = new SimulatedJob(
+                builder.toApplicationBuilder().requireDeterminism(ofMillis(100)).build(), 1);
         job.sendRecord(INPUT, 0, "a", "own", 2_000);
         job.sendRecord(shared, 0, "b", "other", 1_000);
         job.restartWorker();
@@ -108,22 +110,35 @@ class SourcePartitionsTest {
     @ParameterizedTest
     @EnumSource(names = {"MURMUR2", "CRC32"})
     void keyThatContradictsTheEstablishedPartitionerHaltsBeforeItsSecondState(Partitioner partitioner) {
-        builder.stream(INPUT).count("counts").toStream().mapValues(String::valueOf).to(OUTPUT);
+        builder.stream(INPUT)
+                .count("counts")
+                .toStream()
+                .mapValues(String::valueOf)
+                .to(OUTPUT);
         TestDriver driver = sendStrayKey(builder.build(), partitioner);
 
-        assertThatThrownBy(driver::processInput).hasMessageContainingAll("second state in store counts", "withAnyPartitionCount()");
+        assertThatThrownBy(driver::processInput)
+                .hasMessageContainingAll("second state in store counts", "withAnyPartitionCount()");
         assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT);
     }
 
     @Test
     void jobContinuesTheStateOfAStrayKeyOnceItsInputHasAnyPartitionCount() {
-        builder.stream(INPUT).count("counts").toStream().mapValues(String::valueOf).to(OUTPUT);
+        builder.stream(INPUT)
+                .count("counts")
+                .toStream()
+                .mapValues(String::valueOf)
+                .to(OUTPUT);
         TestDriver driver = sendStrayKey(builder.build(), Partitioner.MURMUR2);
         assertThatThrownBy(driver::processInput).hasMessageContaining("second state");
         assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT);
 
         StreamsBuilder next = new StreamsBuilder();
-        next.stream(INPUT.withAnyPartitionCount()).count("counts").toStream().mapValues(String::valueOf).to(OUTPUT);
+        next.stream(INPUT.withAnyPartitionCount())
+                .count("counts")
+                .toStream()
+                .mapValues(String::valueOf)
+                .to(OUTPUT);
         driver.crashAndUpgrade(next.build());
 
         assertThat(driver.readOutput(OUTPUT)).extracting(InputRecord::getValue).containsExactly("2");
@@ -131,9 +146,15 @@ class SourcePartitionsTest {
 
     @Test
     void strayKeyIsHarmlessIfTheStateHasOtherKeys() {
-        builder.stream(INPUT).keyBy("by-value", value -> value, Serdes.String()).count("counts").toStream().mapValues(String::valueOf).to(OUTPUT);
+        builder.stream(INPUT)
+                .keyBy("by-value", value -> value, Serdes.String())
+                .count("counts")
+                .toStream()
+                .mapValues(String::valueOf)
+                .to(OUTPUT);
 
-        assertThat(sendStrayKey(builder.build(), Partitioner.MURMUR2).readOutput(OUTPUT)).hasSize(KEY_COUNT + 1);
+        assertThat(sendStrayKey(builder.build(), Partitioner.MURMUR2).readOutput(OUTPUT))
+                .hasSize(KEY_COUNT + 1);
     }
 
     private static TestDriver sendStrayKey(Application application, Partitioner partitioner) {

@@ -1,10 +1,5 @@
 package dev.attest.testkit;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.BiFunction;
-import java.util.ArrayList;
-import java.util.List;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +9,12 @@ import dev.attest.dsl.KStream;
 import dev.attest.dsl.StreamsBuilder;
 import dev.attest.dsl.TimeWindows;
 import dev.attest.faults.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record joins the row of its timestamp. */
 class TableJoinTimeTest {
@@ -79,7 +79,10 @@ class TableJoinTimeTest {
         BiFunction<String, String, String> joiner = (order, price) -> order + "=" + price;
         (kind.equals("global table")
                         ? results.leftJoin("priced", builder.globalTable(PRICES), (key, order) -> key, joiner)
-                        : results.leftJoin("priced", builder.table(kind.equals("staged table") ? PRICES.withAnyPartitionCount() : PRICES), joiner))
+                        : results.leftJoin(
+                                "priced",
+                                builder.table(kind.equals("staged table") ? PRICES.withAnyPartitionCount() : PRICES),
+                                joiner))
                 .to(OUTPUT);
         TestDriver driver = new TestDriver(builder.build());
         List<String> expected = new ArrayList<>();

@@ -114,7 +114,7 @@ public record Definition(
         return semantics != null
                 && other.semantics != null
                 && (semantics.hasOrderedStages() != other.semantics.hasOrderedStages()
-                        || semantics.hasHandlerDelays() != other.semantics.hasHandlerDelays());
+                        || !semantics.handlerDelaysMs().equals(other.semantics.handlerDelaysMs()));
     }
 
     private Definition removeOutputs() {
@@ -184,7 +184,7 @@ public record Definition(
             changes.add("declares other drops or migrations");
         }
         if (hasOtherOrder(previous)) {
-            changes.add("changes whether stages are ordered or handlers are delayed");
+            changes.add("changes whether stages are ordered, or how long handlers are delayed");
         } else if (changes.isEmpty() && !Objects.equals(semantics, previous.semantics)) {
             changes.add("records the formats of the stores");
         }

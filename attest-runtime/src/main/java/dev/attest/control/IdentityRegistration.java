@@ -155,8 +155,7 @@ final class IdentityRegistration implements AutoCloseable {
         if (keyMoveCheck == null) {
             checkDefinition(agreement);
             checkSettings(agreement);
-            keyMoveCheck = new KeyMoveCheck(
-                    program, agreement, own, getTaskCount(actual), context.hashSearches());
+            keyMoveCheck = new KeyMoveCheck(program, agreement, own, getTaskCount(actual), context.hashSearches());
         }
         if (!keyMoveCheck.poll()) {
             return false;

@@ -1,15 +1,15 @@
 package dev.attest.control;
 
-import java.util.Objects;
-import dev.attest.store.StoreDefinition;
-import dev.attest.program.Semantics;
 import dev.attest.log.Topics;
 import dev.attest.program.Program;
 import dev.attest.program.Retirements;
+import dev.attest.program.Semantics;
 import dev.attest.program.StagedStore;
+import dev.attest.store.StoreDefinition;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,7 +30,11 @@ final class KeyMoveCheck implements AutoCloseable {
     private @Nullable InputSearch search;
 
     KeyMoveCheck(
-            Program program, Agreement agreement, Definition own, int taskCount, IntFunction<InputSearch> hashSearches) {
+            Program program,
+            Agreement agreement,
+            Definition own,
+            int taskCount,
+            IntFunction<InputSearch> hashSearches) {
         Definition agreed = agreement.getDefinition();
         topics = program.getTopics();
         storesByTopic = agreed.semantics() == null
@@ -40,7 +44,9 @@ final class KeyMoveCheck implements AutoCloseable {
         undeclaredStoresByTopic = agreement.listDistinctDefinitions().stream().anyMatch(own::hasSameParts)
                 ? new TreeMap<>()
                 : findUndeclaredStores(agreed, own, program.hasUndeclaredUses());
-        search = storesByTopic.isEmpty() && undeclaredStoresByTopic.isEmpty() ? null : hashSearches.apply(Math.min(taskCount, MAX_SEARCHED_TASK_COUNT));
+        search = storesByTopic.isEmpty() && undeclaredStoresByTopic.isEmpty()
+                ? null
+                : hashSearches.apply(Math.min(taskCount, MAX_SEARCHED_TASK_COUNT));
     }
 
     /**
@@ -65,7 +71,8 @@ final class KeyMoveCheck implements AutoCloseable {
         return storesByTopic;
     }
 
-    private static SortedMap<String, String> findUndeclaredStores(Definition agreed, Definition own, boolean hasUndeclaredUses) {
+    private static SortedMap<String, String> findUndeclaredStores(
+            Definition agreed, Definition own, boolean hasUndeclaredUses) {
         SortedMap<String, String> storesByTopic = new TreeMap<>();
         boolean addsStage = !StageRemovalCheck.listRemovedStages(own, agreed).isEmpty();
         boolean removesStage = !StageRemovalCheck.listRemovedStages(agreed, own).isEmpty();
@@ -76,7 +83,9 @@ final class KeyMoveCheck implements AutoCloseable {
             Semantics.Store previous = SemanticsCheck.findStore(agreed, store);
             Semantics.Store next = SemanticsCheck.findStore(own, store);
             String name = Retirements.getBaseName(store.name());
-            if (next == null || Objects.requireNonNull(own.semantics()).tables().stream().anyMatch(table -> table.store().equals(name))) {
+            if (next == null
+                    || Objects.requireNonNull(own.semantics()).tables().stream()
+                            .anyMatch(table -> table.store().equals(name))) {
                 continue;
             }
             boolean isNextUnknown = hasUndeclaredUses && !next.hasDeclaredUser();
@@ -86,7 +95,8 @@ final class KeyMoveCheck implements AutoCloseable {
                 continue;
             }
             if (addsStage && (isNextUnknown || next.isBehindStage())) {
-                (previous == null || isPreviousUnknown ? sources : previous.sources()).forEach(topic -> storesByTopic.put(topic, name));
+                (previous == null || isPreviousUnknown ? sources : previous.sources())
+                        .forEach(topic -> storesByTopic.put(topic, name));
             }
             if (removesStage && (previous == null || isPreviousUnknown || previous.isBehindStage())) {
                 (isNextUnknown ? sources : next.sources()).forEach(topic -> storesByTopic.put(topic, name));
@@ -99,7 +109,8 @@ final class KeyMoveCheck implements AutoCloseable {
     boolean poll() {
         Set<String> found = search == null
                 ? Set.of()
-                : search.poll(inputs -> !Collections.disjoint(inputs, storesByTopic.keySet()) || !Collections.disjoint(inputs, undeclaredStoresByTopic.keySet()));
+                : search.poll(inputs -> !Collections.disjoint(inputs, storesByTopic.keySet())
+                        || !Collections.disjoint(inputs, undeclaredStoresByTopic.keySet()));
         if (found == null) {
             return false;
         }

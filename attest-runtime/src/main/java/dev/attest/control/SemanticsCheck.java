@@ -83,9 +83,72 @@ final class SemanticsCheck {
         Semantics.Store previous = findStore(agreed, store);
         Semantics.Store own = findStore(next, store);
         boolean isRead = next.hasStore(store) || next.retirements().successors().containsKey(store.name());
-        return previous == null || own == null || !isRead
-                ? null
-                : own.findConflict(Retirements.getBaseName(store.name()), previous);
+        if (previous == null || own == null || !isRead) {
+            return null;
+        }
+        String name = Retirements.getBaseName(store.name());
+        String conflict = own.findConflict(name, previous);
+        conflict = conflict != null ? conflict : findExchange(agreed, next, store);
+        return conflict != null ? conflict : findCrossedStage(agreed, next, name, previous, own);
+    }
+
+    /** Finds a store with which {@code store} has exchanged its inputs, as the sides of a join can. */
+    private static @Nullable String findExchange(Definition agreed, Definition next, StoreDefinition store) {
+        return agreed.stores().values().stream()
+                .filter(other -> takesOrigins(agreed, next, store, other) && takesOrigins(agreed, next, other, store))
+                .findFirst()
+                .map(other ->
+                        ("store '%s' would get the records that store '%s' has held, and the reverse. Keep the sides of the join as they"
+                                        + " were, or give it another name, and declare dropStore(\"%1$s\")")
+                                .formatted(
+                                        Retirements.getBaseName(store.name()), Retirements.getBaseName(other.name())))
+                .orElse(null);
+    }
+
+    /** Returns whether {@code taker} gets an input that only {@code giver} has had, and none that only itself has had. */
+    private static boolean takesOrigins(
+            Definition agreed, Definition next, StoreDefinition taker, StoreDefinition giver) {
+        List<String> own = listOrigins(next, taker);
+        List<String> former = listOrigins(agreed, taker);
+        List<String> given = listOrigins(agreed, giver);
+        return own.stream().anyMatch(topic -> given.contains(topic) && !former.contains(topic))
+                && own.stream().noneMatch(topic -> former.contains(topic) && !given.contains(topic));
+    }
+
+    private static List<String> listOrigins(Definition definition, StoreDefinition store) {
+        Semantics.Store described = findStore(definition, store);
+        return described == null ? List.of() : described.origins();
+    }
+
+    /** An added stage is empty at the switch, and a removed one is drained. Any other has records that the store would miss or get twice. */
+    private static @Nullable String findCrossedStage(
+            Definition agreed, Definition next, String name, Semantics.Store previous, Semantics.Store own) {
+        for (String source : previous.routes().stream()
+                .map(Semantics.Route::source)
+                .distinct()
+                .toList()) {
+            List<Semantics.Route> former = previous.listRoutes(source);
+            List<Semantics.Route> current = own.listRoutes(source);
+            // A further or a removed branch moves nothing.
+            if (former.containsAll(current) || current.containsAll(former)) {
+                continue;
+            }
+            for (String stage : agreed.topics().keySet()) {
+                if (agreed.isInput(stage)
+                        && next.isInput(stage)
+                        && passesStage(former, stage) != passesStage(current, stage)) {
+                    return ("this worker moves store '%s' across stage %s, whose records it would then miss or get twice. Give the stage"
+                                    + " another name and drop the former one, which empties it. Or give the step another name, and"
+                                    + " declare dropStore(\"%1$s\")")
+                            .formatted(name, stage);
+                }
+            }
+        }
+        return null;
+    }
+
+    private static boolean passesStage(List<Semantics.Route> routes, String stage) {
+        return routes.stream().anyMatch(route -> route.stages().contains(stage));
     }
 
     static Semantics.@Nullable Store findStore(Definition definition, StoreDefinition store) {

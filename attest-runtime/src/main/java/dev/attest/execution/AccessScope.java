@@ -1,7 +1,7 @@
 package dev.attest.execution;
 
-import java.util.function.BiConsumer;
 import dev.attest.program.EventTimeState;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

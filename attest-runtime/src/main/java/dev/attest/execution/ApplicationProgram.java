@@ -222,12 +222,13 @@ public final class ApplicationProgram implements Program {
     @Override
     public List<StoreDefinition> listInternalStores(FeatureLevel level, InputProgress progress) {
         List<StoreDefinition> internal = new ArrayList<>();
-        if (application.hasOrderedStages() || progress.attributes().containsKey(EventTimeState.ATTRIBUTE_NAME)
-                        || topics.inputs().stream()
-                                .anyMatch(topic -> StageOffsets.hasUnprocessedRecords(progress, topic))) {
+        if (application.hasOrderedStages()
+                || progress.attributes().containsKey(EventTimeState.ATTRIBUTE_NAME)
+                || topics.inputs().stream().anyMatch(topic -> StageOffsets.hasUnprocessedRecords(progress, topic))) {
             internal.add(BufferKeys.STORE);
         }
-        if (level.isAtLeast(FeatureLevel.LEVEL_5) && !RowHistory.listStores(application).isEmpty()) {
+        if (level.isAtLeast(FeatureLevel.LEVEL_5)
+                && !RowHistory.listStores(application).isEmpty()) {
             internal.add(RowHistory.STORE);
         }
         return internal;

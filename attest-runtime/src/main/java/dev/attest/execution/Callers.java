@@ -53,8 +53,7 @@ final class Callers {
                                 .get(input.getBinding().topic()),
                         committed.stages().get(input.getTopic())));
             } else {
-                sources.add(new SourceCaller(
-                        input, index, inputs, clock, committed.sources()));
+                sources.add(new SourceCaller(input, index, inputs, clock, committed.sources()));
             }
         }
         stages.forEach(stage -> stage.restorePassedTime(committed.sources().get(stage.getTopic())));

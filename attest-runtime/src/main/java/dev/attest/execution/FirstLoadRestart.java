@@ -70,7 +70,8 @@ final class FirstLoadRestart {
         InputProgress progress = context.progress();
         loads = progress.findField(FIELD);
         definitions.stream()
-                .filter(store -> store.kind() == StoreDefinition.Kind.KEY_VALUE && (!store.isInternal() || store.equals(RowHistory.STORE)))
+                .filter(store -> store.kind() == StoreDefinition.Kind.KEY_VALUE
+                        && (!store.isInternal() || store.equals(RowHistory.STORE)))
                 .forEach(store -> unclearedStores.add(store.name()));
         // A windowed set has no deletion, and a table that is read again would undo an erasure.
         boolean canRestart = !tables.isEmpty()

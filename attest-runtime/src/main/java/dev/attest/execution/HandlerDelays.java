@@ -1,118 +1,224 @@
 package dev.attest.execution;
 
-import dev.attest.program.LogQueries;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.attest.api.Application;
+import dev.attest.api.StoreSpec;
+import dev.attest.api.WindowSpec;
 import dev.attest.program.LogicalTime;
 import dev.attest.program.TimeReport;
 import dev.attest.program.Watermarks;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies {@link dev.attest.api.ApplicationBuilder#delayHandler}. The stored times do not include a delay. It applies to those after a
- * start that is the same in all tasks, so no delayed result reaches windows that have closed without it ({@code
- * journal/handler-delays.md}).
+ * Decides how long after their stored times the timers and windows are due. That is their {@linkplain
+ * dev.attest.api.ApplicationBuilder#delayHandler declared delay}, except around a <em>switch</em> to other delays or grace periods. All
+ * tasks switch at one time, and by a rule that keeps each step behind those that feed it ({@code journal/switch-of-delays.md}).
  */
 final class HandlerDelays {
-    private static final String START_ATTRIBUTE = "handler-delays";
+    private static final String SWITCH_ATTRIBUTE = "handler-delays";
     private static final String ATTRIBUTE_PREFIX = "handler-delay:";
-    private static final String COMMON_TIME_KEY = TimeReport.COMMON_TIME_PREFIX + START_ATTRIBUTE;
     private static final long NONE = -1;
 
-    /** Stored times up to {@code startMs} have no delay. */
-    private record Delay(long delayMs, long startMs) {}
+    /**
+     * An entry that is due by {@code switchMs} with {@code formerMs} keeps that delay. Any other has {@code delayMs}, but is not due
+     * before both its former time and {@code releaseMs}. Stored times up to {@code closedMs} have been due already.
+     */
+    private record Delay(long delayMs, long formerMs, long switchMs, long releaseMs, long closedMs) {
+        static Delay createConstant(long delayMs) {
+            return new Delay(delayMs, delayMs, NONE, NONE, NONE);
+        }
 
+        static Delay parse(String value) {
+            long[] fields =
+                    Stream.of(value.split(";", -1)).mapToLong(Long::parseLong).toArray();
+            return new Delay(fields[0], fields[1], fields[2], fields[3], fields[4]);
+        }
+
+        String format() {
+            return delayMs + ";" + formerMs + ";" + switchMs + ";" + releaseMs + ";" + closedMs;
+        }
+
+        long toDueMs(long timeMs) {
+            if (timeMs <= closedMs) {
+                return Math.max(0, timeMs + Math.min(0, formerMs));
+            }
+            long formerDueMs = addDelay(timeMs, formerMs);
+            return formerDueMs <= switchMs
+                    ? formerDueMs
+                    : Math.max(addDelay(timeMs, delayMs), Math.min(formerDueMs, releaseMs));
+        }
+
+        /** The inverse of {@link #toDueMs}. */
+        long toHandlerTimeMs(long streamTimeMs) {
+            long timeMs = streamTimeMs - (streamTimeMs < releaseMs ? Math.max(delayMs, formerMs) : delayMs);
+            return Math.max(closedMs, Math.max(Math.min(streamTimeMs, switchMs) - formerMs, timeMs));
+        }
+
+        private static long addDelay(long timeMs, long delayMs) {
+            return Math.min(timeMs, Long.MAX_VALUE - Math.max(0, delayMs)) + delayMs;
+        }
+    }
+
+    /** Once {@link #hasSwitched}, it has every store with a handler. */
     private final SortedMap<String, Delay> delays = new TreeMap<>();
 
-    /** This task's stream time when it stopped for the agreement, and then the highest such time of all tasks. */
-    private long startMs = NONE;
+    private final SortedMap<String, StoreSpec> stores = new TreeMap<>();
+    private Map<String, Duration> declaredDelays = Map.of();
+    private Map<String, Duration> inputDelays = Map.of();
 
-    private boolean isAgreed;
+    /** Names the switch to the current version in the time reports. */
+    private String key = "";
+
+    /** This task's time when it first ran that version, and then the highest such time of all tasks. */
+    private long switchMs = NONE;
+
+    private boolean hasSwitched;
+    private boolean isPending;
 
     HandlerDelays(InputProgress progress) {
         progress.attributes().forEach((name, value) -> {
-            if (name.equals(START_ATTRIBUTE)) {
+            if (name.equals(SWITCH_ATTRIBUTE)) {
                 String[] fields = value.split(";", -1);
-                startMs = Long.parseLong(fields[0]);
-                isAgreed = Boolean.parseBoolean(fields[1]);
+                key = fields[0];
+                switchMs = Long.parseLong(fields[1]);
+                hasSwitched = Boolean.parseBoolean(fields[2]);
             } else if (name.startsWith(ATTRIBUTE_PREFIX)) {
-                String[] fields = value.split(";", -1);
-                delays.put(
-                        name.substring(ATTRIBUTE_PREFIX.length()),
-                        new Delay(Long.parseLong(fields[0]), Long.parseLong(fields[1])));
+                delays.put(name.substring(ATTRIBUTE_PREFIX.length()), Delay.parse(value));
             }
         });
     }
 
-    /** Adopts the delays of a new version. What has closed by the {@code committed} times stays closed. */
-    void applyVersion(Map<String, Duration> declared, InputProgress progress) {
-        if (isAgreed) {
+    /** Precedes the migrations of an execution. An added store needs no switch. */
+    void applyVersion(Application application) {
+        application.timers().forEach(timers -> stores.put(timers.spec().name(), timers.spec()));
+        application.windows().forEach(windows -> stores.put(windows.spec().name(), windows.spec()));
+        declaredDelays = application.eventTime().handlerDelays();
+        inputDelays = application.eventTime().inputDelays();
+        delays.keySet().retainAll(stores.keySet());
+        StringBuilder version = new StringBuilder();
+        stores.forEach((name, store) -> {
+            version.append(StoreLayout.getName(store))
+                    .append(' ')
+                    .append(getDeclaredMs(name))
+                    .append(' ');
+            if (hasSwitched) {
+                delays.putIfAbsent(name, Delay.createConstant(getDeclaredMs(name)));
+            }
+        });
+        String versionKey = TimeReport.COMMON_TIME_PREFIX
+                + Long.toHexString(Hashing.xxh3_64().hashCharsToLong(version));
+        switchMs = versionKey.equals(key) ? switchMs : NONE;
+        key = versionKey;
+        updatePending();
+    }
+
+    private long getDeclaredMs(String storeName) {
+        return declaredDelays.getOrDefault(storeName, Duration.ZERO).toMillis();
+    }
+
+    private Delay getDelay(String storeName) {
+        return delays.getOrDefault(storeName, Delay.createConstant(0));
+    }
+
+    private void updatePending() {
+        isPending = stores.keySet().stream().anyMatch(name -> getDelay(name).delayMs != getDeclaredMs(name));
+    }
+
+    /** Returns whether a store still has another delay than the declared one. */
+    boolean isPending() {
+        return isPending;
+    }
+
+    /**
+     * Follows a migration that has lowered the stored times of {@code storeName} by {@code shiftMs}. If it {@code needsSwitch}, the
+     * windows keep their due times until then. Otherwise the new grace period applies at once.
+     */
+    void shiftTimes(String storeName, long shiftMs, boolean needsSwitch) {
+        if (needsSwitch || delays.containsKey(storeName)) {
+            Delay delay = getDelay(storeName);
+            delays.put(
+                    storeName,
+                    new Delay(
+                            delay.delayMs + (needsSwitch ? shiftMs : 0),
+                            delay.formerMs + shiftMs,
+                            delay.switchMs,
+                            delay.releaseMs,
+                            delay.closedMs == NONE ? NONE : delay.closedMs - shiftMs));
+            updatePending();
+        }
+    }
+
+    /** Returns whether {@link #pollSwitch} has anything to do. It needs feature level 5. */
+    boolean needsPoll() {
+        return isPending || (hasSwitched && switchMs == NONE);
+    }
+
+    /**
+     * Returns whether calls may run.
+     *
+     * @param taskTimeMs follows every call and promise of this task
+     * @param progress that of the last commit before the execution
+     * @param watermarks null without ordered stages, where no result reaches another task
+     */
+    boolean pollSwitch(long taskTimeMs, InputProgress progress, @Nullable Watermarks watermarks) {
+        switchMs = Math.max(switchMs, taskTimeMs);
+        LogicalTime common = watermarks == null ? LogicalTime.fromTimestamp(switchMs) : watermarks.findCommonTime(key);
+        if (isPending && common != null && common.ms() >= switchMs) {
+            switchMs = common.ms();
             TaskTime committed = TaskTime.readCommitted(progress);
-            delays.keySet().retainAll(declared.keySet());
-            declared.forEach((name, delay) -> {
-                Delay former = delays.getOrDefault(name, new Delay(0, startMs));
-                if (former.delayMs != delay.toMillis()) {
-                    long closedMs =
-                            toHandlerTimeMs(name, committed.getStoreTime(name).getTimeMs());
-                    delays.put(name, new Delay(delay.toMillis(), Math.max(former.startMs, closedMs)));
-                }
-            });
+            stores.forEach((name, store) -> delays.put(
+                    name, switchDelay(store, committed.getStoreTime(name).getTimeMs())));
+            hasSwitched = true;
+            isPending = false;
         }
+        return !isPending;
     }
 
-    /** Returns whether {@link #pollStart} must return true before the next call. */
-    boolean needsStart(Map<String, Duration> declared, LogQueries queries) {
-        return !isAgreed
-                && !declared.isEmpty()
-                && (startMs != NONE || queries.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5));
-    }
-
-    /** Returns whether the delays apply. {@code watermarks} is null without ordered stages, where no result reaches another task. */
-    boolean pollStart(Map<String, Duration> declared, long streamTimeMs, @Nullable Watermarks watermarks) {
-        startMs = Math.max(startMs, streamTimeMs);
-        LogicalTime common =
-                watermarks == null ? LogicalTime.fromTimestamp(startMs) : watermarks.findCommonTime(COMMON_TIME_KEY);
-        isAgreed = common != null && common.ms() >= startMs;
-        if (common != null && isAgreed) {
-            startMs = common.ms();
-            declared.forEach((name, delay) -> delays.put(name, new Delay(delay.toMillis(), startMs)));
-        }
-        return isAgreed;
+    /** The release grows along every chain of steps, as both delays do. */
+    private Delay switchDelay(StoreSpec store, long storeTimeMs) {
+        Delay former = getDelay(store.name());
+        long delayMs = getDeclaredMs(store.name());
+        Duration storedDelay = store instanceof WindowSpec<?, ?> windows
+                ? windows.grace()
+                : inputDelays.getOrDefault(store.name(), Duration.ZERO);
+        return new Delay(
+                delayMs,
+                storeTimeMs < former.releaseMs ? Math.max(former.delayMs, former.formerMs) : former.delayMs,
+                switchMs,
+                switchMs + 1 + storedDelay.toMillis() + delayMs,
+                former.toHandlerTimeMs(storeTimeMs));
     }
 
     /** Returns the stream time at which the entry of {@code storeName} with the stored time {@code timeMs} is due. */
     long toDueMs(String storeName, long timeMs) {
         Delay delay = delays.isEmpty() ? null : delays.get(storeName);
-        return delay == null || timeMs <= delay.startMs
-                ? timeMs
-                : Math.min(timeMs, Long.MAX_VALUE - delay.delayMs) + delay.delayMs;
+        return delay == null ? timeMs : delay.toDueMs(timeMs);
     }
 
     /** Returns the highest stored time of {@code storeName} that is due at {@code streamTimeMs}. */
     long toHandlerTimeMs(String storeName, long streamTimeMs) {
         Delay delay = delays.isEmpty() ? null : delays.get(storeName);
-        return delay == null
-                ? streamTimeMs
-                : Math.min(streamTimeMs, Math.max(delay.startMs, streamTimeMs - delay.delayMs));
+        return delay == null ? streamTimeMs : delay.toHandlerTimeMs(streamTimeMs);
     }
 
-    /** Another task can need the start at any later time. */
+    /** Another task can need this time at any later one, even if this task had nothing to switch. */
     void addReportedTime(Map<String, LogicalTime> promises) {
-        if (startMs != NONE) {
-            promises.put(COMMON_TIME_KEY, LogicalTime.fromTimestamp(startMs));
+        if (switchMs != NONE) {
+            promises.put(key, LogicalTime.fromTimestamp(switchMs));
         }
     }
 
     void saveAttributes(Map<String, String> attributes) {
-        if (startMs != NONE) {
-            attributes.put(START_ATTRIBUTE, startMs + ";" + isAgreed);
+        if (hasSwitched || switchMs != NONE || !delays.isEmpty()) {
+            attributes.put(SWITCH_ATTRIBUTE, key + ";" + switchMs + ";" + hasSwitched);
             attributes.keySet().removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX));
-            delays.forEach(
-                    (name, delay) -> attributes.put(ATTRIBUTE_PREFIX + name, delay.delayMs + ";" + delay.startMs));
+            delays.forEach((name, delay) -> attributes.put(ATTRIBUTE_PREFIX + name, delay.format()));
         }
     }
 }

@@ -1,8 +1,8 @@
 package dev.attest.execution;
 
-import dev.attest.program.LogicalTime;
 import dev.attest.api.TransientException;
 import dev.attest.program.EventTimeState;
+import dev.attest.program.LogicalTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,8 @@ abstract class InputCaller extends Caller {
     /** Returns the failure of a delayed record in an application that requires determinism. */
     final TransientException createDelayFailure() {
         return new TransientException("the record arrived after the time of its idle partition had advanced to "
-                + getPassedTime().ms() + " ms, so later than the maxDelay of requireDeterminism(). Skip it, or process it out of"
+                + getPassedTime().ms()
+                + " ms, so later than the maxDelay of requireDeterminism(). Skip it, or process it out of"
                 + " order with a version that calls setMaxDelay() instead");
     }
 

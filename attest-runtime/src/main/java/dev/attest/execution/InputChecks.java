@@ -1,9 +1,9 @@
 package dev.attest.execution;
 
-import dev.attest.api.Partitioner;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
+import dev.attest.api.Partitioner;
 import dev.attest.log.FetchedRecords;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.LogQueries;
@@ -65,8 +65,9 @@ final class InputChecks {
                         + " partitions",
                 () -> queries.confirmPartitionCount(partitions.getTopic(), partitions.getPartitionCount()));
         settings = new CoveringRequest<>(queue, "the settings of the output topics", queries::refreshDescription);
-        backlogGate =
-                isRepartitionStage || binding.topic().isManaged() ? null : new BacklogGate(application, queue, layout, context);
+        backlogGate = isRepartitionStage || binding.topic().isManaged()
+                ? null
+                : new BacklogGate(application, queue, layout, context);
     }
 
     /** Returns the checks of the same input for {@code buffered}, which holds records of a stage. */
@@ -176,7 +177,10 @@ final class InputChecks {
     boolean mayFirstKeyHaveMoved() {
         byte[] key = isUnkeyed ? null : queue.getRecords().copyKey(queue.getFirstIndex());
         return key != null
-                && partitions.mayHaveMoved(key, queue.getPartition().partition(), resizeGate == null ? Partitioner.HASHES : resizeGate.getCandidates());
+                && partitions.mayHaveMoved(
+                        key,
+                        queue.getPartition().partition(),
+                        resizeGate == null ? Partitioner.HASHES : resizeGate.getCandidates());
     }
 
     InputLayout getLayout() {

@@ -215,7 +215,8 @@ final class InputRunner<K, V> {
         Throwable failure = null;
         if (outcome instanceof InputRecord<?, ?> record) {
             String misrouting = checks.getMisrouting();
-            failure = misrouting == null ? callCheckedProcessor(current, record) : new InvalidRecordException(misrouting);
+            failure =
+                    misrouting == null ? callCheckedProcessor(current, record) : new InvalidRecordException(misrouting);
         } else if (outcome instanceof Removal removal) {
             applyRemoval(removal);
         } else if (outcome != PROCESSED) {

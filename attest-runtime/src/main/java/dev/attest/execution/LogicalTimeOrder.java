@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import java.util.HashMap;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.program.EventTimeState;
@@ -16,6 +15,7 @@ import dev.attest.program.TimeReport;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Stall;
 import dev.attest.store.FeatureLevel;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -121,13 +121,7 @@ final class LogicalTimeOrder implements CallOrder {
         var unused = uses.requireGraph();
         progress.beginSlice(queries);
         Slices slices = parts.slices();
-        WindowDeferrals deferrals = scope.getTime().getDeferrals();
-        if (deferrals.isPending()) {
-            deferrals.pollAgreement(queries.getWatermarks());
-            slices.setUndrainedWork(slices.hasUndrainedWork() || committedReport == null || !deferrals.isPending());
-            return !deferrals.isPending();
-        }
-        isAwaitingDelays = !scope.pollHandlerDelays();
+        isAwaitingDelays = !scope.pollHandlerDelays(progress.getHighestTime().ms());
         if (isAwaitingDelays) {
             commitChangedReport();
             return false;
@@ -332,13 +326,13 @@ final class LogicalTimeOrder implements CallOrder {
     /** Leaves the floor out, which depends on the schedule even if no record is delayed. */
     private static OrderKey createUntimedKey(SourceCaller source, long timestampMs) {
         return OrderKey.max(
-                source.getClock().getKey(),
-                new OrderKey(LogicalTime.fromTimestamp(timestampMs), source.getIndex()));
+                source.getClock().getKey(), new OrderKey(LogicalTime.fromTimestamp(timestampMs), source.getIndex()));
     }
 
     private void beginCall(Caller caller, Operator operator, OrderKey key, @Nullable SourceCaller untimedSource) {
         scope.resumeStep(caller.takeAnsweredWait());
-        OrderKey visibleKey = untimedSource == null ? key : createUntimedKey(untimedSource, untimedSource.getMaxTimestampMs());
+        OrderKey visibleKey =
+                untimedSource == null ? key : createUntimedKey(untimedSource, untimedSource.getMaxTimestampMs());
         scope.getTime().beginOrderedCall(visibleKey.getStreamTimeMs(), untimedSource != null);
         uses.beginCall(caller, operator);
         sender.beginCall(operator, key, untimedSource);
@@ -370,10 +364,10 @@ final class LogicalTimeOrder implements CallOrder {
     @Override
     public @Nullable Stall findTimeStall() {
         if (isAwaitingDelays) {
-            return new Stall(Stall.Cause.STAGE_PENDING, "the delays of windows and timers wait until all tasks run", 0);
-        }
-        if (scope.getTime().getDeferrals().isPending()) {
-            return new Stall(Stall.Cause.STAGE_PENDING, "the shorter grace periods wait until all tasks run", 0);
+            return new Stall(
+                    Stall.Cause.STAGE_PENDING,
+                    "new delays or grace periods of windows and timers wait until all tasks run",
+                    0);
         }
         OperatorGraph graph = uses.findGraph();
         Caller awaited = graph == null ? null : findAwaitedInput(graph);

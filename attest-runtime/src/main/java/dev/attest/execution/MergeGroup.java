@@ -1,11 +1,11 @@
 package dev.attest.execution;
 
-import java.util.function.Predicate;
 import dev.attest.api.InputMode;
 import dev.attest.runtime.Stall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Input partitions that are interleaved by timestamp. Those of an unmerged input are a group by themselves. */
@@ -95,7 +95,8 @@ final class MergeGroup {
                 if (!queue.isCaughtUp()) {
                     return null;
                 }
-            } else if ((erasure == null || !erasure.holdsInput(input)) && (hold == null || !hold.test(input))
+            } else if ((erasure == null || !erasure.holdsInput(input))
+                    && (hold == null || !hold.test(input))
                     && (earliest < 0
                             || input.getChecks().getMergeTimeMs()
                                     < inputs[earliest].getChecks().getMergeTimeMs())) {

@@ -133,7 +133,8 @@ final class Operator {
 
     boolean isThrottled() {
         for (int index = 0; index < outputs.size(); index++) {
-            if (outputs.get(index).isFullFor(callers.get(0) instanceof SourceCaller source ? source.findSendTime() : null)) {
+            if (outputs.get(index)
+                    .isFullFor(callers.get(0) instanceof SourceCaller source ? source.findSendTime() : null)) {
                 return true;
             }
         }

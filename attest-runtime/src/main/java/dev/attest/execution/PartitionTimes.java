@@ -47,9 +47,15 @@ final class PartitionTimes {
     private boolean isSelectedKeyMoved;
 
     /** A partition that {@code committed} lacks starts at {@code sourceState}, which no earlier record's time exceeds. */
-    PartitionTimes(List<InputRunner<?, ?>> runners, EventTimeState.Source sourceState, Map<String, EventTimeState.Source> committed) {
+    PartitionTimes(
+            List<InputRunner<?, ?>> runners,
+            EventTimeState.Source sourceState,
+            Map<String, EventTimeState.Source> committed) {
         for (InputRunner<?, ?> runner : runners) {
-            partitions.add(new Partition(runner, committed.getOrDefault(EventTimeState.namePartition(runner.getQueue().getPartition()), sourceState)));
+            partitions.add(new Partition(
+                    runner,
+                    committed.getOrDefault(
+                            EventTimeState.namePartition(runner.getQueue().getPartition()), sourceState)));
         }
     }
 
@@ -64,7 +70,8 @@ final class PartitionTimes {
     /** Precedes the call of the first record of {@code runner}. */
     void selectPartition(InputRunner<?, ?> runner) {
         selectedIndex = findIndex(runner);
-        isSelectedKeyMoved = selectedIndex < partitions.size() - 1 && runner.getChecks().mayFirstKeyHaveMoved();
+        isSelectedKeyMoved =
+                selectedIndex < partitions.size() - 1 && runner.getChecks().mayFirstKeyHaveMoved();
     }
 
     private int findIndex(InputRunner<?, ?> runner) {
@@ -82,7 +89,8 @@ final class PartitionTimes {
     /** Follows the call of the selected record. A growth moves a key to a higher partition, whose records must not overtake this one. */
     void completeCall() {
         Partition selected = getSelected();
-        selected.remainingMovedCount = isSelectedKeyMoved ? MOVED_KEY_INTERVAL : Math.max(0, selected.remainingMovedCount - 1);
+        selected.remainingMovedCount =
+                isSelectedKeyMoved ? MOVED_KEY_INTERVAL : Math.max(0, selected.remainingMovedCount - 1);
         for (int index = selectedIndex + 1; isSelectedKeyMoved && index < partitions.size(); index++) {
             Partition later = partitions.get(index);
             later.maxTimestampMs = Math.max(later.maxTimestampMs, selected.maxTimestampMs);
@@ -92,8 +100,11 @@ final class PartitionTimes {
 
     /** Holds the selected partition at {@code stopTime}, and those that can have later records of its keys. */
     void stopSelected(LogicalTime stopTime) {
-        int endIndex = isSelectedKeyMoved || getSelected().remainingMovedCount > 0 ? partitions.size() : selectedIndex + 1;
-        partitions.subList(selectedIndex, endIndex).forEach(partition -> partition.floor = LogicalTime.max(partition.floor, stopTime));
+        int endIndex =
+                isSelectedKeyMoved || getSelected().remainingMovedCount > 0 ? partitions.size() : selectedIndex + 1;
+        partitions
+                .subList(selectedIndex, endIndex)
+                .forEach(partition -> partition.floor = LogicalTime.max(partition.floor, stopTime));
     }
 
     void raiseFloors(LogicalTime time) {

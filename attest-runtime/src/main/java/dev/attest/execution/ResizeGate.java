@@ -1,13 +1,13 @@
 package dev.attest.execution;
 
-import java.util.Objects;
-import java.util.Arrays;
 import dev.attest.api.Partitioner;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.PartitionerCandidates;
 import dev.attest.runtime.Request;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +79,9 @@ final class ResizeGate {
         confirmation.requireAnswer();
         String misrouting = partitions.findMisrouting(
                 evidence, context.queries().getPartitionerCandidates().getHashes(), key);
-        if (misrouting == null && evidence.getPartitioner() != null && evidence.listContradicted(key).containsAll(evidence.getCandidates())) {
+        if (misrouting == null
+                && evidence.getPartitioner() != null
+                && evidence.listContradicted(key).containsAll(evidence.getCandidates())) {
             strayKey = key;
         } else if (misrouting == null) {
             evidence.addKey(key);
@@ -105,7 +107,11 @@ final class ResizeGate {
                 : ("the record is misrouted, and its key would get a second state in %s: the earlier keys of topic %s agree with"
                                 + " partitioner %s, which puts its key in partition %d. Fix its producer, and skip or dead-letter the"
                                 + " record. If keys may be in any task, declare the topic withAnyPartitionCount()")
-                        .formatted(node, partitions.getTopic(), hash, hash.selectPartition(key, partitions.getPartitionCount()));
+                        .formatted(
+                                node,
+                                partitions.getTopic(),
+                                hash,
+                                hash.selectPartition(key, partitions.getPartitionCount()));
     }
 
     /** Follows the call of a record that {@link #hasStrayKey}. If that has had an effect, the producers follow no known hash. */

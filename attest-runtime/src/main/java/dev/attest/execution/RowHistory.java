@@ -1,7 +1,7 @@
 package dev.attest.execution;
 
-import dev.attest.api.EventTimeSpec;
 import dev.attest.api.Application;
+import dev.attest.api.EventTimeSpec;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.program.LogicalTime;
 import dev.attest.program.OrderKey;
@@ -30,7 +30,8 @@ final class RowHistory {
     /** Must precede every other filter of the stores. */
     RowHistory(Application application, TypedStores stores, TaskScope scope) {
         this.scope = scope;
-        long maxDelayMs = Math.max(application.eventTime().getEffectiveMaxDelay().toMillis(), EventTimeSpec.DEFAULT_MAX_DELAY.toMillis());
+        long maxDelayMs = Math.max(
+                application.eventTime().getEffectiveMaxDelay().toMillis(), EventTimeSpec.DEFAULT_MAX_DELAY.toMillis());
         for (KeyValueSpec<?, ?> store : listStores(application)) {
             Duration retention = application.eventTime().rowRetentions().getOrDefault(store.name(), Duration.ZERO);
             Table table = new Table(StoreLayout.getName(store), retention.toMillis() + maxDelayMs);
@@ -44,7 +45,8 @@ final class RowHistory {
     static List<KeyValueSpec<?, ?>> listStores(Application application) {
         return application.stores().stream()
                 .filter(store -> application.eventTime().rowRetentions().containsKey(store.name()))
-                .filter(store -> application.lifecycle().erasures().stream().noneMatch(erasure -> erasure.store().name().equals(store.name())))
+                .filter(store -> application.lifecycle().erasures().stream()
+                        .noneMatch(erasure -> erasure.store().name().equals(store.name())))
                 .<KeyValueSpec<?, ?>>map(store -> (KeyValueSpec<?, ?>) store)
                 .toList();
     }
@@ -105,7 +107,10 @@ final class RowHistory {
             long timeMs = readWriteTimeMs();
             if (scope.getTime().getRecordTimeMs() > timeMs) {
                 timeMs = scope.getTime().getRecordTimeMs();
-                scope.getEntries(STORE.name()).put(writeTimeKey, ByteBuffer.allocate(Long.BYTES).putLong(timeMs).array());
+                scope.getEntries(STORE.name())
+                        .put(
+                                writeTimeKey,
+                                ByteBuffer.allocate(Long.BYTES).putLong(timeMs).array());
             }
             getVersions().addVersion(id, key, new RowVersions.Version(createKey(timeMs), replaced));
         }

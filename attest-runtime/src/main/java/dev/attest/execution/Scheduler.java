@@ -300,15 +300,11 @@ final class Scheduler {
             scope.getLateRecords()
                     .addFactory(spec, () -> callFactory(lateFactory, "late-record handler of windows ", spec));
         }
-        Schedule schedule =
-                prepareHandler(spec, StoreLayout.getName(spec), -spec.grace().toMillis() - 1, () -> {
-                    TypedWindowStore<K, V> windows = scope.getStores().openWindowStore(spec, scope.getLateRecords());
-                    WindowHandler<K, V> handler = callFactory(binding.factory(), "handler of windows ", spec);
-                    return key -> windows.closeWindow(key, handler);
-                });
-        schedule.deferral = schedule.deferral.compose(
-                closeMs -> scope.getTime().getDeferrals().getDueMs(spec, closeMs));
-        return schedule;
+        return prepareHandler(spec, StoreLayout.getName(spec), -spec.grace().toMillis() - 1, () -> {
+            TypedWindowStore<K, V> windows = scope.getStores().openWindowStore(spec, scope.getLateRecords());
+            WindowHandler<K, V> handler = callFactory(binding.factory(), "handler of windows ", spec);
+            return key -> windows.closeWindow(key, handler);
+        });
     }
 
     private Schedule prepareHandler(

@@ -61,13 +61,16 @@ final class SemanticsBuilder {
                     formerName,
                     createStore(current, converter == null ? current.valueSerde() : converter.formerSerde()));
         }
+        SortedMap<String, Long> delaysMs = new TreeMap<>();
+        if (application.hasOrderedStages()) {
+            application.eventTime().handlerDelays().forEach((name, delay) -> delaysMs.put(name, delay.toMillis()));
+        }
         return new Semantics(
                 application.hasOrderedStages(),
-                application.hasOrderedStages()
-                        && !application.eventTime().handlerDelays().isEmpty(),
+                delaysMs,
                 stores,
                 List.copyOf(tables),
-                WindowDeferrals.selectDeferred(application.lifecycle().migrations()).stream()
+                MigrationSwitch.selectDeferred(application.lifecycle().migrations()).stream()
                         .map(migration -> StoreLayout.getName(migration.former()))
                         .sorted()
                         .toList());
@@ -91,7 +94,7 @@ final class SemanticsBuilder {
         } else {
             serdes = List.of(((TimerSpec<?>) spec).keySerde(), Serdes.Void());
         }
-        return new StoreDescription(spec.name(), "", serdes.get(0), serdes.get(1), "", null);
+        return new StoreDescription(spec.name(), "", serdes.get(0), serdes.get(1), "", null, List.of());
     }
 
     private Semantics.Store createStore(StoreDescription description, Serde<?> valueSerde) {
@@ -116,7 +119,12 @@ final class SemanticsBuilder {
                         .map(input -> input.topic().resolveName(applicationId))
                         .sorted()
                         .toList(),
-                users.stream().anyMatch(application::isStage));
+                users.stream().anyMatch(application::isStage),
+                new StoreRoutes(application, applicationId, this::collectUses).listRoutes(users),
+                description.origins().stream()
+                        .map(topic -> topic.resolveName(applicationId))
+                        .sorted()
+                        .toList());
     }
 
     private boolean declaresUse(Application.InputBinding<?, ?> input, String storeName) {

@@ -1,8 +1,8 @@
 package dev.attest.execution;
 
-import org.jspecify.annotations.Nullable;
 import dev.attest.program.LogicalTime;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one operator has sent to one stage above its watermark, which the receivers must hold. Only records strictly above the

@@ -1,8 +1,6 @@
 package dev.attest.execution;
 
-import java.util.Objects;
 import dev.attest.api.InputMode;
-
 import dev.attest.log.Cursor;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.LogicalTime;
@@ -11,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -306,7 +305,8 @@ final class SourceCaller extends InputCaller {
     void setTimedByEmission(boolean value) {
         isTimedByEmission = value;
         if (value && merge != null) {
-            PartitionTimes times = new PartitionTimes(partitions, new EventTimeState.Source(maxTimestampMs, floor), committedStates);
+            PartitionTimes times =
+                    new PartitionTimes(partitions, new EventTimeState.Source(maxTimestampMs, floor), committedStates);
             merge.setHold(partition -> isStopping && times.hasReached(partition, stopTime));
             partitionTimes = times;
         }
@@ -362,9 +362,11 @@ final class SourceCaller extends InputCaller {
     /** Returns whether {@link #requestFloor} could advance the head towards {@code time}. */
     boolean needsFloor(LogicalTime time) {
         if (partitionTimes != null && !isStopping) {
-            return floorRequest == null && partitionTimes.findMinTime(/* hasRecord= */ false).isBefore(time);
+            return floorRequest == null
+                    && partitionTimes.findMinTime(/* hasRecord= */ false).isBefore(time);
         }
-        return floorRequest == null && (isStopping || !(isReady() || isWaiting()))
+        return floorRequest == null
+                && (isStopping || !(isReady() || isWaiting()))
                 && getHead().time().isBefore(time);
     }
 

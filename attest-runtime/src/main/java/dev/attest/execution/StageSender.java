@@ -69,7 +69,10 @@ final class StageSender extends RecordTransaction.Participant implements Destina
             transaction.enlist(this);
         }
         LogicalTime sendTime = untimedSource == null ? null : untimedSource.findSendTime();
-        emissions.add(new Emission(window, sendTime == null ? time : window.getStage().addDelay(sendTime), contentBytes + WaitingRecords.ENTRY_BYTES));
+        emissions.add(new Emission(
+                window,
+                sendTime == null ? time : window.getStage().addDelay(sendTime),
+                contentBytes + WaitingRecords.ENTRY_BYTES));
         if (lastHeader == null
                 || lastHeaderKey.callerIndex() != callKey.callerIndex()
                 || lastHeaderKey.time().compareTo(time) != 0) {
@@ -83,7 +86,8 @@ final class StageSender extends RecordTransaction.Participant implements Destina
         long validMs = transaction.callInterruptibly(
                 () -> source.getRunner().getChecks().toUndisputedTimeMs(timestampMs));
         long timeMs = Math.max(Math.max(source.getMaxTimestampMs(), maxTimestampMs), validMs);
-        LogicalTime time = LogicalTime.max(LogicalTime.max(callKey.time(), source.getPassedTime()), LogicalTime.fromTimestamp(timeMs));
+        LogicalTime time = LogicalTime.max(
+                LogicalTime.max(callKey.time(), source.getPassedTime()), LogicalTime.fromTimestamp(timeMs));
         if (!time.isBefore(progress.getStopTime())) {
             source.stopAtHead();
             throw transaction.interruptCall(PendingAnswerException.REPETITION);

@@ -1,7 +1,7 @@
 package dev.attest.execution;
 
-import java.util.function.BiConsumer;
 import dev.attest.api.ByteSlice;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;

@@ -85,12 +85,9 @@ final class StoreMigrations {
         TaskTime time = TaskTime.readCommitted(progress);
         long timeMs = time.getStoreTime(former.name()).getTimeMs();
         if (former instanceof WindowSpec<?, ?> windows) {
+            long graceMs = windows.grace().toMillis();
             switches.closedEndsMs.merge(
-                    former.name(),
-                    time.getDeferrals()
-                            .getClosedEndMs(
-                                    windows, time.getStoreTime(former.name()).getHandlerTimeMs()),
-                    Math::max);
+                    former.name(), time.getStoreTime(former.name()).getHandlerTimeMs() - graceMs, Math::max);
         }
         return timeMs;
     }

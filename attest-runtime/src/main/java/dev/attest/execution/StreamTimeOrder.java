@@ -48,7 +48,7 @@ final class StreamTimeOrder implements CallOrder {
 
     @Override
     public boolean runSlices() {
-        var unused = scope.pollHandlerDelays();
+        var unused = scope.pollHandlerDelays(0);
         FormerStages former = formerStages;
         if (former != null && !former.isComplete()) {
             return former.runSlice(input -> scheduler.runNextDue() ? 1 : processRecord(input));

@@ -106,7 +106,7 @@ final class TaskProgress {
                 cycleReports.put(stage.getTopic(), reportCycle(stage, cycle, graph, watermarks));
             }
         }
-        taskTime.getDeferrals().addReportedTimes(promises);
+
         taskTime.getHandlerDelays().addReportedTime(promises);
         boolean hasStopped =
                 callers.all.stream().noneMatch(caller -> caller.getHead().time().isBefore(stopTime));

@@ -30,10 +30,10 @@ import dev.attest.program.LogQueries;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Request;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -91,6 +91,7 @@ final class TaskScope implements TaskContext {
         inputLayout = new InputLayout(topics, taskCount, context);
         time = new TaskTime(context.progress(), transaction);
         origin = new TaskOrigin(context.progress(), context.queries().getFeatureLevel());
+        time.getHandlerDelays().applyVersion(application);
         migrations = new StoreMigrations(
                 applicationId,
                 application.lifecycle().migrations(),
@@ -98,12 +99,9 @@ final class TaskScope implements TaskContext {
                 context.state()::getKeyValueStore,
                 name -> definitions.stream()
                         .anyMatch(definition -> definition.name().equals(name)),
-                new MigrationSwitch(application, time.getDeferrals(), context));
-        time.getHandlerDelays().applyVersion(application.eventTime().handlerDelays(), context.progress());
+                new MigrationSwitch(application, time.getHandlerDelays(), context));
         time.retainStores(StoreLayout.listNames(application));
-        if (!application.hasOrderedStages()) {
-            time.getDeferrals().pollAgreement(/* watermarks= */ null);
-        }
+
         lateRecords = new LateRecords(
                 context.progress(),
                 transaction,
@@ -141,15 +139,15 @@ final class TaskScope implements TaskContext {
         return time.getHandlerDelays().toHandlerTimeMs(timers.name(), getStreamTimeMs());
     }
 
-    /** Returns whether calls may run, which they may not while the tasks agree on the start of the {@link HandlerDelays}. */
-    boolean pollHandlerDelays() {
-        Map<String, Duration> declared = application.eventTime().handlerDelays();
+    /** Returns whether calls may run, which they may not while the tasks agree on a switch of the {@link HandlerDelays}. */
+    boolean pollHandlerDelays(long highestTimeMs) {
         LogQueries queries = context.queries();
-        return !time.getHandlerDelays().needsStart(declared, queries)
+        return !time.getHandlerDelays().needsPoll()
+                || !queries.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)
                 || time.getHandlerDelays()
-                        .pollStart(
-                                declared,
-                                time.getStreamTimeMs(),
+                        .pollSwitch(
+                                Math.max(highestTimeMs, time.getLatestTimeMs()),
+                                context.progress(),
                                 stageHeaders == null ? null : queries.getWatermarks());
     }
 
@@ -263,7 +261,8 @@ final class TaskScope implements TaskContext {
                         spec.name(),
                         name -> new PendingMembers(
                                 context.state().getWindowedSet(name), transaction, definition.windowSeconds())),
-                stores.bindKeys(spec, spec.keySerde()), stores.bind(spec, spec.memberSerde()),
+                stores.bindKeys(spec, spec.keySerde()),
+                stores.bind(spec, spec.memberSerde()),
                 definition.windowSeconds(),
                 time.getStoreTime(spec.name()));
     }
@@ -363,7 +362,8 @@ final class TaskScope implements TaskContext {
     /** A job with a stage can keep a key in several tasks, as a partial aggregate or as a row of a global table. A set is neither. */
     boolean hasStateInOneTask(String storeNode) {
         return application.inputs().stream().noneMatch(application::isStage)
-                || windowedSets.stream().anyMatch(set -> EventTimeState.nameStore(set.name()).equals(storeNode));
+                || windowedSets.stream()
+                        .anyMatch(set -> EventTimeState.nameStore(set.name()).equals(storeNode));
     }
 
     boolean isInput(String topic) {

@@ -27,7 +27,7 @@ public final class TaskTime {
     private final SortedMap<String, StoreTime> storeTimes = new TreeMap<>();
     private final @Nullable RecordTransaction transaction;
     private final SortedMap<String, EpochCorrection> corrections;
-    private final WindowDeferrals deferrals;
+
     private final HandlerDelays handlerDelays;
     private final ClockLead clockLead;
     private long streamTimeMs;
@@ -55,7 +55,7 @@ public final class TaskTime {
         this.transaction = transaction;
         streamTimeMs = progress.streamTimeMs();
         corrections = new TreeMap<>(EpochCorrection.readField(progress));
-        deferrals = new WindowDeferrals(progress);
+
         handlerDelays = new HandlerDelays(progress);
         isClockDisputed = ClockDispute.isOpenIn(progress);
         pendingTimeMs = parsePendingTimeMs(progress);
@@ -206,15 +206,10 @@ public final class TaskTime {
     /** Forgets the own times of all other stores, because one that returns starts empty. */
     void retainStores(List<String> names) {
         storeTimes.keySet().retainAll(names);
-        deferrals.retainWindows(names);
     }
 
     HandlerDelays getHandlerDelays() {
         return handlerDelays;
-    }
-
-    WindowDeferrals getDeferrals() {
-        return deferrals;
     }
 
     StoreTime getStoreTime(String storeName) {
@@ -222,7 +217,7 @@ public final class TaskTime {
     }
 
     void saveAttributes(Map<String, String> attributes) {
-        deferrals.saveAttributes(attributes);
+
         handlerDelays.saveAttributes(attributes);
         attributes.keySet().removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX));
         if (pendingTimeMs <= streamTimeMs) {

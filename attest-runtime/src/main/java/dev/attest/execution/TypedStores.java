@@ -59,8 +59,8 @@ final class TypedStores {
             return openExpiringStore(spec, timeToLive);
         }
         if (spec.keySerde().equals(ByteSlice.SERDE) && spec.valueSerde().equals(ByteSlice.SERDE)) {
-            return (TypedKeyValueStore<K, V>)
-                    new SliceKeyValueStore(getEntries(StoreLayout.getName(spec)), bindKeys(spec, ByteSlice.SERDE), access);
+            return (TypedKeyValueStore<K, V>) new SliceKeyValueStore(
+                    getEntries(StoreLayout.getName(spec)), bindKeys(spec, ByteSlice.SERDE), access);
         }
         return new TypedKeyValueStore<>(
                 getEntries(StoreLayout.getName(spec)),
@@ -99,7 +99,6 @@ final class TypedStores {
                 spec,
                 closedEndsMs.applyAsLong(spec),
                 time.getStoreTime(spec.name()),
-                time.getDeferrals(),
                 lateListener);
     }
 

@@ -32,7 +32,7 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
     private final long closedEndMs;
     private final WindowSpec<K, V> spec;
     private final TaskTime.StoreTime time;
-    private final WindowDeferrals deferrals;
+
     private final LateListener lateListener;
 
     TypedWindowStore(
@@ -42,9 +42,8 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
             WindowSpec<K, V> spec,
             long closedEndMs,
             TaskTime.StoreTime time,
-            WindowDeferrals deferrals,
             LateListener lateListener) {
-        this.deferrals = deferrals;
+
         this.closedEndMs = closedEndMs;
         this.queue = queue;
         this.keys = keys;
@@ -75,9 +74,7 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
         long minStartMs = Math.max(sizeMs - 1, timestampMs) - sizeMs + 1;
         long startMs = lastStartMs;
         for (long timeMs = time.getHandlerTimeMs();
-                startMs >= minStartMs
-                        && deferrals.getDueMs(spec, getCloseMs(startMs)) > timeMs
-                        && startMs + sizeMs > closedEndMs;
+                startMs >= minStartMs && getCloseMs(startMs) > timeMs && startMs + sizeMs > closedEndMs;
                 startMs -= advanceMs) {
             byte[] queueKey = TimePrefix.prepend(getCloseMs(startMs), keyBytes);
             V value = readValue(queueKey);

@@ -1,6 +1,5 @@
 package dev.attest.program;
 
-import org.apache.kafka.common.TopicPartition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.io.RecordCodec;
 import java.util.Base64;
@@ -9,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the state of an application means, beyond the names of its parts ({@code journal/definition-semantics.md}).
  *
- * @param hasHandlerDelays whether it has ordered stages and delayed handlers, whose start all tasks must agree on
+ * @param handlerDelaysMs by store, if it has ordered stages, in which all tasks switch to other delays together
  * @param stores how the application reads each store, under the name in its definition, and each former store that it migrates
  * @param deferredWindows the former stores whose migration needs a time that all tasks agree on
  */
 public record Semantics(
         boolean hasOrderedStages,
-        boolean hasHandlerDelays,
+        SortedMap<String, Long> handlerDelaysMs,
         SortedMap<String, Store> stores,
         List<Table> tables,
         List<String> deferredWindows) {
@@ -25,9 +25,17 @@ public record Semantics(
      * @param acceptedFormats the other formats that the application declares to be equivalent
      * @param sources the inputs other than stages that are declared to use the store, whose producers choose the task of a key
      * @param isBehindStage whether a stage is declared to use it, in which murmur2 chooses that task
+     * @param routes the declared ways on which records reach the store
+     * @param origins see {@link dev.attest.api.StoreDescription}
      */
     public record Store(
-            String layout, String format, List<String> acceptedFormats, List<String> sources, boolean isBehindStage) {
+            String layout,
+            String format,
+            List<String> acceptedFormats,
+            List<String> sources,
+            boolean isBehindStage,
+            List<Route> routes,
+            List<String> origins) {
         /** Returns why a store {@code name} with this meaning cannot continue with the entries of {@code previous}, or null. */
         public @Nullable String findConflict(String name, Store previous) {
             if (!layout.equals(previous.layout)) {
@@ -46,6 +54,12 @@ public record Semantics(
                     .formatted(name, previous.format, format);
         }
 
+        public List<Route> listRoutes(String source) {
+            return routes.stream()
+                    .filter(route -> route.source().equals(source))
+                    .toList();
+        }
+
         public boolean hasDeclaredUser() {
             return isBehindStage || !sources.isEmpty();
         }
@@ -54,6 +68,9 @@ public record Semantics(
             return layout.isEmpty() ? "plain values" : layout;
         }
     }
+
+    /** The {@code stages} that a record of {@code source} passes, in their order. */
+    public record Route(String source, List<String> stages) {}
 
     /** How the rows of a table's topic reach the tasks. */
     public enum Distribution {

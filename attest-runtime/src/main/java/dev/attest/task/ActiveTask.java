@@ -346,13 +346,16 @@ final class ActiveTask implements Participant {
             lacksInternalStore =
                     !internalStores.containsAll(context.program().listInternalStores(level, InputProgress.INITIAL));
         }
-        return lacksInternalStore || (trial != null && !trial.pollRunning(host)) || (execution.needsRestart() && pollLastCommit());
+        return lacksInternalStore
+                || (trial != null && !trial.pollRunning(host))
+                || (execution.needsRestart() && pollLastCommit());
     }
 
     private boolean processTrialSlice(FailureTrial running) {
         try {
             if (running.pollRunning(host)
-                    && buffer.getOpenBytes() + execution.getStagedOutputBytes() <= context.queries().getTaskBufferBytes()) {
+                    && buffer.getOpenBytes() + execution.getStagedOutputBytes()
+                            <= context.queries().getTaskBufferBytes()) {
                 boolean hasWorked = execution.processInput();
                 if (hasWorked || !execution.isCaughtUp()) {
                     return hasWorked;

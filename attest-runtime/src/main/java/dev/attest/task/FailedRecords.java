@@ -37,7 +37,6 @@ final class FailedRecords implements FailurePolicy {
     private final int partition;
     private final WorkerContext context;
 
-    
     private @Nullable ProcessingException failure;
     private @Nullable Logged<RecordDecision> decision;
     private @Nullable UsedDecision usedDecision;
@@ -63,7 +62,6 @@ final class FailedRecords implements FailurePolicy {
     FailedRecords(int partition, WorkerContext context) {
         this.partition = partition;
         this.context = context;
-        
     }
 
     /** Precedes each execution, which starts from {@code progress}. */
@@ -181,7 +179,9 @@ final class FailedRecords implements FailurePolicy {
 
     /** From now on, the task must commit nothing of its execution. */
     FailureTrial beginTrial() {
-        LOGGER.warn("Task {} has a series of bad records, and tries its backlog without a commit to find the next ones", partition);
+        LOGGER.warn(
+                "Task {} has a series of bad records, and tries its backlog without a commit to find the next ones",
+                partition);
         trial = new FailureTrial(context.clock());
         return trial;
     }

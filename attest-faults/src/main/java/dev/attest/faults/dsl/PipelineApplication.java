@@ -63,7 +63,9 @@ public final class PipelineApplication {
         return new ProducerRecord<>(
                 input.topic(),
                 partition,
-                isExtracted ? input.callTimeMs() + EXTRACTOR_LEAD_MS + PARTITION_LEAD_MS * partition : input.timestampMs(),
+                isExtracted
+                        ? input.callTimeMs() + EXTRACTOR_LEAD_MS + PARTITION_LEAD_MS * partition
+                        : input.timestampMs(),
                 input.key(),
                 input.value(),
                 List.of(

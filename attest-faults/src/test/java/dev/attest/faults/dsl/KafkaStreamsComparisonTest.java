@@ -75,7 +75,12 @@ class KafkaStreamsComparisonTest {
                 pipeline.operations(),
                 pipeline.inputs().stream()
                         .map(event -> event.topic().equals(Pipeline.LEFT)
-                                ? new Event(event.topic(), event.key(), event.value(), event.callTimeMs(), event.callTimeMs())
+                                ? new Event(
+                                        event.topic(),
+                                        event.key(),
+                                        event.value(),
+                                        event.callTimeMs(),
+                                        event.callTimeMs())
                                 : event)
                         .toList(),
                 pipeline.endTimeMs());

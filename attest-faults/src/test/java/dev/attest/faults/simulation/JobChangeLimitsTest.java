@@ -82,15 +82,31 @@ class JobChangeLimitsTest {
     @Test
     void removedStageBeforeAnUndeclaredStoreIsRefused() {
         TestDriver driver = new TestDriver(
-                Application.builder().addStore(NAMES).addInput(INPUT, Processors.forward(STAGE)).addRepartition(STAGE, store(NAMES)).build(), 2);
+                Application.builder()
+                        .addStore(NAMES)
+                        .addInput(INPUT, Processors.forward(STAGE))
+                        .addRepartition(STAGE, store(NAMES))
+                        .build(),
+                2);
         sendKeysByCrc32(driver, INPUT);
 
-        assertRefused(driver, Application.builder().addStore(NAMES).addInput(INPUT, store(NAMES)).dropTopic(STAGE).build());
+        assertRefused(
+                driver,
+                Application.builder()
+                        .addStore(NAMES)
+                        .addInput(INPUT, store(NAMES))
+                        .dropTopic(STAGE)
+                        .build());
     }
 
     @Test
     void stageBesideAFormerlyUndeclaredStoreIsAcceptedWithUses() {
-        TestDriver driver = new TestDriver(Application.builder().addStore(NAMES).addInput(INPUT, store(NAMES)).build(), 2);
+        TestDriver driver = new TestDriver(
+                Application.builder()
+                        .addStore(NAMES)
+                        .addInput(INPUT, store(NAMES))
+                        .build(),
+                2);
         sendKeysByCrc32(driver, INPUT);
         driver.processInput();
 
