@@ -12,4 +12,4 @@
 
 **Tests.** `JobChangeLimitsTest`: both directions, and the way on.
 
-**Cost.** Two existing tests had to declare a store. Such a job needs `uses` before it can add or remove any stage, which can take one more deployment.
+**Cost.** Three existing tests had to declare a store. Such a job needs `uses` before it can add or remove any stage, which can take one more deployment.

@@ -91,6 +91,7 @@ class StageWritersTest {
                     return record ->
                             counts.update(record.requireKey(), record.getTimestampMs(), () -> 0L, count -> count + 1);
                 })
+                .uses(COUNTS)
                 .addWindows(COUNTS, task -> {
                     var output = task.getOutput(OUTPUT);
                     return (key, window, count) -> output.emit(key, count.toString());
