@@ -8,6 +8,6 @@ A model tester found this on real brokers.
 
 **Fix.** The stored context of such a changelog names its cluster. Its tombstones count only if that is the predecessor's cluster, or the one that the predecessor's takeover object names.
 
-**Limits.** A changelog of 0.4.0 has no context, so its tombstones still count. So do those of a withdrawn takeover if the same cluster takes over from the same changelog again, and that command is repeated or followed by a restore before the next snapshot.
+**Two remainders, fixed later.** If the same cluster took over again, the withdrawn changelog looked like the new one's predecessor. The takeover object now lists the changelogs that the command has found withdrawn. A changelog of 0.4.0 has no context. Without a takeover object, its tombstones in unknown topics are now left out. A restore of 0.4.0 with a recreated input and no later snapshot leaves the same objects, so the plan prints that.
 
-**Test.** `StateContextTest.erasureOfASuccessorWithoutSnapshotsAppliesUnlessItsTakeoverWasWithdrawn`.
+**Test.** `StateContextTest.erasureOfASuccessorWithoutSnapshotsAppliesUnlessItsTakeoverWasWithdrawn`, `erasureOfAWithdrawnTakeoverWithoutAContextDoesNotApply` and `erasureOfAWithdrawnTakeoverDoesNotApplyAfterAnotherTakeoverOfThatCluster`.

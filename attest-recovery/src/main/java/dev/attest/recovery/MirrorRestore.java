@@ -238,7 +238,11 @@ final class MirrorRestore {
             new ChangelogIndex(source.store(), log.getTopics().applicationId())
                     .writeTakeover(
                             sourceId,
-                            new ChangelogIndex.Takeover(log.getDescription().clusterId()));
+                            new ChangelogIndex.Takeover(
+                                    log.getDescription().clusterId(),
+                                    Optional.of(lineage.listWithdrawnIds().stream()
+                                            .limit(ChangelogIndex.Takeover.MAX_WITHDRAWN_COUNT)
+                                            .toList())));
         } catch (IOException e) {
             log.printLine("Cannot write to the store, so no worker of the other cluster will halt by itself: "
                     + e.getMessage());

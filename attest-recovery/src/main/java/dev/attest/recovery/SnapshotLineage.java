@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ final class SnapshotLineage {
     private boolean isUndecided;
 
     private @Nullable List<StoredErasure> storedErasures;
+    private @Nullable List<StoredContext> storedContexts;
 
     /** {@code isFailover} is the operator's statement, after which each task's first commit is awaited. Blocks. */
     SnapshotLineage(DamagedLog log, SnapshotSource source, boolean isFailover) {
@@ -260,6 +262,17 @@ final class SnapshotLineage {
                         "let the workers set aside their copies of the former changelog " + id,
                         new ControlRecord.ReplacedChangelog(id)));
         addTombstones(log, listErasures(), tasks);
+        if (mayHaveLaterPredecessor) {
+            listUnplacedSuccessors(predecessors.get(0))
+                    .forEach(id -> log.addLoss(
+                            Loss.Kind.INCOMPLETE_STATE,
+                            Loss.ALL_TASKS,
+                            /* isAccepted= */ false,
+                            "the erasures of changelog " + id
+                                    + " are not repeated, because they are in other topics, and no takeover is"
+                                    + " recorded. That is right if a takeover was withdrawn. If an input was recreated instead, erase those"
+                                    + " subjects again"));
+        }
     }
 
     /** Returns the stored tombstones of the lineage. Blocks. */
@@ -282,33 +295,73 @@ final class SnapshotLineage {
         return ids;
     }
 
-    /**
-     * Returns the changelogs that have replaced {@code head}, and those in between. One on another cluster than that of {@code head}
-     * and the one that has taken over from it belongs to a withdrawn takeover. Blocks.
-     */
+    /** Returns the changelogs that have replaced {@code head}, and those in between, unless their takeover was withdrawn. Blocks. */
     private Set<UUID> listSuccessorsWithoutSnapshots(StoredChangelog head) {
-        List<StoredContext> contexts;
-        try {
-            contexts = StoredContext.readLatest(source.store(), log.getTopics().applicationId());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        Set<UUID> withdrawnIds = contexts.stream()
-                .filter(context -> head.isForeign(context.clusterId())
-                        && !head.takeoverClusterId().equals(Optional.of(context.clusterId())))
-                .map(StoredContext::changelogId)
-                .collect(Collectors.toSet());
-        return Stream.concat(
-                        readErasures().stream()
-                                .map(erasure -> Map.entry(erasure.changelogId(), erasure.replacedChangelogs())),
-                        contexts.stream()
-                                .map(context -> Map.entry(context.changelogId(), context.replacedChangelogs())))
-                .filter(successor -> successor.getValue().contains(head.id())
-                        && !withdrawnIds.contains(successor.getKey())
-                        && hasNoSnapshot(successor.getKey()))
+        Set<UUID> withdrawnIds = listWithdrawnIds();
+        return streamSuccessors(head)
+                .filter(successor -> !withdrawnIds.contains(successor.getKey()))
                 .flatMap(successor -> Stream.concat(Stream.of(successor.getKey()), successor.getValue().stream()))
                 .filter(id -> !id.equals(currentId) && hasNoSnapshot(id))
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Returns each changelog without a snapshot that has replaced {@code head}, with all that it has replaced. */
+    private Stream<Map.Entry<UUID, List<UUID>>> streamSuccessors(StoredChangelog head) {
+        return Stream.concat(
+                        readErasures().stream()
+                                .map(erasure -> Map.entry(erasure.changelogId(), erasure.replacedChangelogs())),
+                        readContexts().stream()
+                                .map(context -> Map.entry(context.changelogId(), context.replacedChangelogs())))
+                .filter(successor -> successor.getValue().contains(head.id()) && hasNoSnapshot(successor.getKey()));
+    }
+
+    /**
+     * Returns the successors of the newest predecessor whose takeover was withdrawn: those on another cluster than its own and the
+     * one that has taken over, and those that this takeover has recorded. Blocks.
+     */
+    Set<UUID> listWithdrawnIds() {
+        if (predecessors.isEmpty()) {
+            return Set.of();
+        }
+        StoredChangelog head = predecessors.get(0);
+        Set<UUID> ids = new TreeSet<>(listUnplacedSuccessors(head));
+        readContexts().stream()
+                .filter(context -> head.isForeign(context.clusterId())
+                        && !head.takeoverClusterId().equals(Optional.of(context.clusterId())))
+                .forEach(context -> ids.add(context.changelogId()));
+        ids.addAll(head.withdrawnIds());
+        ids.retainAll(streamSuccessors(head).map(Map.Entry::getKey).collect(Collectors.toSet()));
+        ids.remove(currentId);
+        return ids;
+    }
+
+    /** Release 0.4.0 stores no context. Without a takeover, its erasures in unknown topics are most likely of a withdrawn one. */
+    private Set<UUID> listUnplacedSuccessors(StoredChangelog head) {
+        Set<UUID> topicIds = new HashSet<>(head.topicIds());
+        log.getDescription().topics().values().forEach(topic -> topicIds.add(topic.id()));
+        return readErasures().stream()
+                .filter(erasure -> head.takeoverClusterId().isEmpty()
+                        && erasure.replacedChangelogs().contains(head.id())
+                        && hasNoSnapshot(erasure.changelogId())
+                        && !predecessorIds.contains(erasure.changelogId())
+                        && readContexts().stream()
+                                .noneMatch(context -> context.changelogId().equals(erasure.changelogId()))
+                        && erasure.tombstone().positions().values().stream()
+                                .noneMatch(position -> topicIds.contains(position.topicId())))
+                .map(StoredErasure::changelogId)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private List<StoredContext> readContexts() {
+        try {
+            if (storedContexts == null) {
+                storedContexts =
+                        StoredContext.readLatest(source.store(), log.getTopics().applicationId());
+            }
+            return storedContexts;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean hasNoSnapshot(UUID changelogId) {

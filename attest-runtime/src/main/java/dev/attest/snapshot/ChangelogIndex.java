@@ -22,8 +22,15 @@ public record ChangelogIndex(ObjectStore store, String applicationId) {
     private static final String TAKEOVER_SUFFIX = ".takeover";
     private static final int MAX_BYTES = 1024;
 
-    /** The application continues on the Kafka cluster {@code clusterId}. */
-    public record Takeover(String clusterId) {}
+    /**
+     * The application continues on the Kafka cluster {@code clusterId}.
+     *
+     * @param withdrawnIds the changelogs of earlier takeovers that were withdrawn, which can have been on that cluster too
+     */
+    public record Takeover(String clusterId, Optional<List<UUID>> withdrawnIds) {
+        /** Release 0.4.0 reads only {@link ChangelogIndex#MAX_BYTES}. */
+        public static final int MAX_WITHDRAWN_COUNT = 50;
+    }
 
     private String getPrefix() {
         return applicationId + "/changelogs/";

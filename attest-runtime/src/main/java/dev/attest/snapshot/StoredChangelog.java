@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
  * @param topicIds those of its inputs and outputs
  * @param firstTimeMs that of the oldest retained snapshot
  * @param takeoverClusterId the cluster to which it has failed over
+ * @param withdrawnIds see {@link ChangelogIndex.Takeover}
  */
 public record StoredChangelog(
         UUID id,
@@ -30,7 +31,8 @@ public record StoredChangelog(
         Set<UUID> topicIds,
         long firstTimeMs,
         long lastTimeMs,
-        Optional<String> takeoverClusterId) {
+        Optional<String> takeoverClusterId,
+        List<UUID> withdrawnIds) {
 
     /** Returns the changelogs of {@code tasks} that have a confirmed snapshot. Blocks. */
     public static List<StoredChangelog> readAll(List<StoredTask> tasks) throws IOException {
@@ -46,9 +48,11 @@ public record StoredChangelog(
 
     private static StoredChangelog readChangelog(List<StoredTask> tasks) throws IOException {
         StoredTask first = tasks.get(0);
-        Optional<String> takeoverClusterId = new ChangelogIndex(first.objects().store(), first.applicationId())
-                .findTakeover(first.changelogId())
-                .map(ChangelogIndex.Takeover::clusterId);
+        Optional<ChangelogIndex.Takeover> takeover =
+                new ChangelogIndex(first.objects().store(), first.applicationId()).findTakeover(first.changelogId());
+        Optional<String> takeoverClusterId = takeover.map(ChangelogIndex.Takeover::clusterId);
+        List<UUID> withdrawnIds =
+                takeover.flatMap(ChangelogIndex.Takeover::withdrawnIds).orElse(List.of());
         for (StoredTask task : tasks) {
             StoredSnapshot latest = task.findLatestManifest().orElse(null);
             if (latest != null) {
@@ -61,10 +65,12 @@ public record StoredChangelog(
                                 .mapToLong(entry -> entry.timeMs())
                                 .reduce(latest.entry().timeMs(), Math::min),
                         latest.entry().timeMs(),
-                        takeoverClusterId);
+                        takeoverClusterId,
+                        withdrawnIds);
             }
         }
-        return new StoredChangelog(first.changelogId(), Optional.empty(), Set.of(), Set.of(), 0, 0, takeoverClusterId);
+        return new StoredChangelog(
+                first.changelogId(), Optional.empty(), Set.of(), Set.of(), 0, 0, takeoverClusterId, withdrawnIds);
     }
 
     /** Returns those of {@code changelogs} that no other one follows. Nothing orders these. */

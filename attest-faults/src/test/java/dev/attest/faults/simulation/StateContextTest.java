@@ -749,11 +749,37 @@ class StateContextTest {
 
     /** 0.4.0 stores no context. */
     @Test
-    @KnownBug("the count after a withdrawn erasure")
     void erasureOfAWithdrawnTakeoverWithoutAContextDoesNotApply() {
         assertThat(failOverPastAnErasure(/* isWithdrawn= */ true, /* hasContext= */ false))
                 .as("the count after a withdrawn erasure")
                 .isEqualTo("[11]");
+    }
+
+    @Test
+    void erasureOfAWithdrawnTakeoverDoesNotApplyAfterAnotherTakeoverOfThatCluster() {
+        first.runVersion();
+        takeLastSnapshot();
+        failWrites(key -> !key.contains("/erasures/") && !key.contains("/contexts/") && !key.endsWith(".takeover"));
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+        failOver(second);
+        eraseKey(second);
+        second.stopWorker();
+        bucket.objects.keySet().removeIf(key -> key.endsWith(".takeover"));
+        VersionedRegion cleared = new VersionedRegion(template);
+        cleared.region
+                .getCluster()
+                .setClusterId(
+                        second.region.getCluster().describeTopics(List.of()).clusterId());
+        cleared.startWorker(HELD_INPUT);
+        failOver(cleared);
+
+        cleared.loseBothTopics();
+        cleared.loseDisk();
+        cleared.startWorker(HELD_INPUT);
+        cleared.restore(/* isFailover= */ true);
+
+        assertThat(cleared.processRecord()).isEqualTo("[11]");
     }
 
     /** Returns the next result of a third region, after the second has erased the key and lost its snapshots. */
