@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Topic;
 import dev.attest.dsl.Aggregator;
+import dev.attest.dsl.JoinWindows;
 import dev.attest.dsl.KStream;
 import dev.attest.dsl.SessionWindows;
 import dev.attest.dsl.StreamsBuilder;
@@ -36,7 +37,12 @@ record JobFeatures(Set<Feature> features, long graceSeconds, long gapSeconds, Ma
         MAX_DELAY,
         EXTRACTOR,
         SECOND_STAGE,
-        DEDUPLICATION
+        DEDUPLICATION,
+        /** Puts the deduplication before the second stage. */
+        EARLY_DEDUPLICATION,
+        ROLL_UP_TOPIC,
+        STREAM_JOIN,
+        LEFT_JOIN
     }
 
     static final JobFeatures NONE = new JobFeatures(Set.of(), 0, 1, Map.of());
@@ -88,6 +94,9 @@ record JobFeatures(Set<Feature> features, long graceSeconds, long gapSeconds, Ma
             steps.put(getName("windows"), new StepModel.Windows(WINDOW_MS, /* isByAccount= */ true));
             steps.put(getName("sums"), new StepModel.Windows(ROLL_UP_MS, /* isByAccount= */ false));
         }
+        if (has(Feature.STREAM_JOIN)) {
+            steps.put(getName("matches"), new StepModel.Windows(WINDOW_MS, /* isByAccount= */ true));
+        }
         if (has(Feature.SESSIONS)) {
             steps.put(getName("sessions"), new StepModel.Sessions(1_000 * gapSeconds));
         }
@@ -111,11 +120,14 @@ record JobFeatures(Set<Feature> features, long graceSeconds, long gapSeconds, Ma
                 .toStream()
                 .mapValues((account, total) -> "totals " + account + " " + total)
                 .to(OUTPUT);
-        KStream<String, String> staged = has(Feature.SECOND_STAGE) ? accounts.repartition("again") : accounts;
-        // The second stage needs a reader in every version that has it.
+        KStream<String, String> staged = has(Feature.SECOND_STAGE) ? accounts.repartition(getName("again")) : accounts;
+        // The second stage has a reader in every version, so a store can move across it.
         staged.foreach((account, value) -> {});
         if (has(Feature.WINDOWS)) {
-            addWindows(accounts);
+            addWindows(job, accounts);
+        }
+        if (has(Feature.STREAM_JOIN)) {
+            addJoin(accounts);
         }
         if (has(Feature.SESSIONS)) {
             String name = getName("sessions");
@@ -133,7 +145,8 @@ record JobFeatures(Set<Feature> features, long graceSeconds, long gapSeconds, Ma
                     .to(OUTPUT);
         }
         if (has(Feature.DEDUPLICATION)) {
-            staged.flatMapValues(value -> List.of(value, value))
+            (has(Feature.EARLY_DEDUPLICATION) ? accounts : staged)
+                    .flatMapValues(value -> List.of(value, value))
                     .deduplicate("unique", value -> value, STRINGS, ofMinutes(1))
                     .mapValues(value -> "unique " + value + " new")
                     .to(OUTPUT);
@@ -151,7 +164,20 @@ record JobFeatures(Set<Feature> features, long graceSeconds, long gapSeconds, Ma
         return getField(value, 1) + " " + (Long.parseLong(getField(total, 1)) + 1);
     }
 
-    private void addWindows(KStream<String, String> accounts) {
+    /** Each record matches only itself. */
+    private void addJoin(KStream<String, String> accounts) {
+        String name = getName("matches");
+        JoinWindows windows = JoinWindows.ofTimeDifferenceAndGrace(ZERO, ofSeconds(4));
+        (has(Feature.LEFT_JOIN)
+                        ? accounts.leftJoin("pairs", accounts, (left, right) -> left, windows)
+                        : accounts.join("pairs", accounts, (left, right) -> left, windows))
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(WINDOW_MS), ZERO))
+                .count(name)
+                .toStream((key, window, count) -> name + " " + key + " " + window.startMs() + " " + count)
+                .to(OUTPUT);
+    }
+
+    private void addWindows(StreamsBuilder job, KStream<String, String> accounts) {
         String name = getName("windows");
         String sumsName = getName("sums");
         var windowed = accounts.windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(WINDOW_MS), ofSeconds(graceSeconds)));
@@ -161,7 +187,11 @@ record JobFeatures(Set<Feature> features, long graceSeconds, long gapSeconds, Ma
                 : windowed.aggregate(name, () -> 0L, counter, Serdes.Long());
         counts.toStream((key, window, count) -> name + " " + key + " " + window.startMs() + " " + count)
                 .to(OUTPUT);
-        counts.toStream()
+        Topic<String, Long> middle = Topic.of("middle", STRINGS, Serdes.Long());
+        if (has(Feature.ROLL_UP_TOPIC)) {
+            counts.toStream().to(middle);
+        }
+        (has(Feature.ROLL_UP_TOPIC) ? job.stream(middle) : counts.toStream())
                 .keyBy("all", count -> "all", STRINGS)
                 .windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(ROLL_UP_MS), ZERO))
                 .reduce(sumsName, Long::sum)

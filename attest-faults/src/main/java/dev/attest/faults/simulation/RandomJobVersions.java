@@ -28,6 +28,7 @@ final class RandomJobVersions {
     }
 
     private static final Pattern RENAMED_STEP = Pattern.compile("dropStore\\(\"(windows|sums|sessions)");
+    private static final Pattern CROSSED_STAGE = Pattern.compile("across stage \\S*again");
     private static final Pattern MISSING_STORE = Pattern.compile("store '([^'#]+)[^']*', which this worker does not");
     private static final Pattern MISSING_TOPIC = Pattern.compile("has used topic (\\S+) as");
 
@@ -41,13 +42,13 @@ final class RandomJobVersions {
     }
 
     Version drawFirst() {
-        JobFeatures features = drawChanges(JobFeatures.NONE, 10);
+        JobFeatures features = drawChanges(JobFeatures.NONE, 16);
         return new Version(features, features.defineJob().build());
     }
 
     /** Returns a successor of {@code current} that {@code history} permits. */
     Version drawNext(Version current, DefinitionHistory history) {
-        return addDeclarations(drawChanges(current.features(), 1 + random.nextInt(3)), current, history);
+        return addDeclarations(drawChanges(current.features(), 1 + random.nextInt(4)), current, history);
     }
 
     /** Returns {@code former} if it may follow {@code current}, and otherwise its features with the necessary declarations. */
@@ -78,7 +79,9 @@ final class RandomJobVersions {
             }
             coverage.add("refusals whose advice was followed", 1);
             Matcher step = RENAMED_STEP.matcher(conflict);
-            if (step.find()) {
+            if (CROSSED_STAGE.matcher(conflict).find()) {
+                features = features.renameStep("again", ++generation);
+            } else if (step.find()) {
                 features = features.renameStep(step.group(1), ++generation);
             } else if (!addMatch(MISSING_STORE, conflict, droppedStores)
                     && !addMatch(MISSING_TOPIC, conflict, droppedTopics)) {
