@@ -29,6 +29,7 @@ import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.StaleBroker;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -165,6 +166,35 @@ class MissingEvidenceTest {
                         task -> late -> task.getOutput(OUTPUT).emit(late.key(), "late")));
 
         assertThat(readResults()).as("timely records that are late").isEmpty();
+    }
+
+    @Test
+    @KnownBug("results in timestamp order")
+    void taskDoesNotLeadAPartitionThatTwoStaleBrokersLack() {
+        var keys = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "key-" + index)
+                .filter(key -> Partitioner.MURMUR2.selectPartition(key.getBytes(UTF_8), 2 * TASK_COUNT) == TASK_COUNT)
+                .limit(50)
+                .toList();
+        keys.forEach(key -> appendRecord(INPUT, 0, key, -2 * MINUTE_MS));
+        restartWorker(createBuilder()
+                .addInput(
+                        INPUT,
+                        task -> record -> task.getOutput(OUTPUT).emit("key", Long.toString(record.getTimestampMs()))));
+        cluster.setStaleBroker(
+                new StaleBroker(cluster, partition -> false, /* coordinatesGroup= */ false, /* probability= */ 1)
+                        .withSecondBroker());
+        IntStream.range(0, TASK_COUNT).forEach(index -> cluster.addPartition(INPUT.name()));
+        appendRecord(INPUT, TASK_COUNT, keys.get(0), -MINUTE_MS);
+        appendRecord(INPUT, 0, keys.get(0), 0);
+        scheduler.runFor(5_000);
+        cluster.setStaleBroker(null);
+        scheduler.runFor(15_000);
+
+        assertThat(readResults())
+                .hasSize(keys.size() + 2)
+                .as("results in timestamp order")
+                .isSorted();
     }
 
     @Test

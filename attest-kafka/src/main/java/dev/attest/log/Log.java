@@ -153,7 +153,7 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Boolean> hasMorePartitions(String topic, int partitionCount);
 
-    /** Like {@link #hasMorePartitions}, with one small request to any broker, whose metadata can lag. */
+    /** Like {@link #hasMorePartitions}, with a small request to each of two brokers. It misses a partition if the metadata of both lags. */
     CompletableFuture<Boolean> describesMorePartitions(String topic, int partitionCount);
 
     /** Returns a message for each broker or topic setting that would break a promise, naming the setting. */

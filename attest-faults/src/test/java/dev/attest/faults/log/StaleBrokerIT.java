@@ -125,6 +125,29 @@ class StaleBrokerIT {
         }
     }
 
+    @Test
+    void probeFindsAPartitionThatOneBrokerLacks() {
+        try (Log log = openLog(/* isTool= */ true)) {
+            for (int count = 0; count < 30; count++) {
+                cluster.missedGrowthId = count % VirtualCluster.BROKER_COUNT;
+
+                assertThat(fixture.waitFor(
+                                log.describesMorePartitions(input.topic(), KafkaFixture.PARTITION_COUNT - 1)))
+                        .as("the probe while broker %d is stale", cluster.missedGrowthId)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void probeEndsWhileOnlyOneBrokerIsListed() {
+        cluster.view = new VirtualCluster.View(0, List.of(0), cluster.view.ports());
+        try (Log log = openLog(/* isTool= */ true)) {
+            assertThat(fixture.waitFor(log.describesMorePartitions(input.topic(), KafkaFixture.PARTITION_COUNT)))
+                    .isFalse();
+        }
+    }
+
     private Log openLog(boolean isTool) {
         if (isTool) {
             return KafkaLog.connect(AttestConfig.of(fixture.settings), fixture.topics.applicationId());

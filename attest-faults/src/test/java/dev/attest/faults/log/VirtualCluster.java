@@ -83,6 +83,8 @@ final class VirtualCluster implements AutoCloseable {
     volatile int transactionLeaderId = NO_BROKER;
     /** Makes each partition's leader its only replica in metadata responses. */
     volatile boolean hasSingleReplicas;
+    /** Describes at most one partition from a request's cursor on, like a broker that has missed a growth. */
+    volatile int missedGrowthId = NO_BROKER;
     /** A new topic that metadata responses report as unknown. */
     volatile String unknownTopic = "";
     /** The next response of each of these types has a wrong correlation ID. */

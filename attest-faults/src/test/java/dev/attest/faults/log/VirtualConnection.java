@@ -117,6 +117,12 @@ final class VirtualConnection {
                 addForeignPartitions(fetch, (FetchResponse) response);
             }
             translateResponse(response, treatment);
+            if (cluster.missedGrowthId == brokerId && response instanceof DescribeTopicPartitionsResponse described) {
+                described
+                        .data()
+                        .topics()
+                        .forEach(topic -> topic.setPartitions(topic.partitions().subList(0, 1)));
+            }
         }
         if (treatment.error() != Errors.NONE && !(response instanceof FetchResponse)) {
             return request.getErrorResponse(treatment.error().exception());

@@ -2,6 +2,7 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.Futures;
 import dev.attest.log.LogDescription;
+import dev.attest.log.kafka.protocol.BrokerPair;
 import dev.attest.log.kafka.protocol.MarkerEpochCheck;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -177,8 +179,11 @@ final class ClusterInspector {
     }
 
     CompletableFuture<Boolean> describesMorePartitions(String name, int partitionCount) {
-        return describeLastPartition(Route.ANY_BROKER, loop.getDefaultPolicy(), name, partitionCount)
+        BrokerPair brokers = new BrokerPair();
+        IntFunction<CompletableFuture<Boolean>> askBroker = index -> describeLastPartition(
+                        brokers.createRoute(index), loop.getDefaultPolicy(), name, partitionCount)
                 .thenApply(description -> description.partitions().size() > 1);
+        return askBroker.apply(0).thenCombine(askBroker.apply(1), Boolean::logicalOr);
     }
 
     /** Describes partition {@code partitionCount - 1} and the next one, so the response is small for any topic. */

@@ -144,7 +144,7 @@ public final class SimulatedLog implements Log {
         return connection.call(
                 new Route(Route.Kind.ADMIN, "topics"),
                 DELIVERY_TIMEOUT_MS,
-                () -> cluster.askStaleBroker(broker -> broker.describeTopics(List.of(topic)))
+                () -> cluster.askStaleBroker(broker -> broker.isAlone() ? null : broker.describeTopics(List.of(topic)))
                                 .map(description -> description.topics().get(topic))
                                 .map(LogDescription.Topic::getPartitionCount)
                                 .orElseGet(() -> cluster.getPartitionCount(topic))

@@ -22,6 +22,7 @@ public final class StaleBroker {
 
     private final Scheduler scheduler;
     private final double probability;
+    private boolean isAlone = true;
     private final LogDescription description;
     private final Map<TopicPartition, Leader> leaders = new HashMap<>();
     private final @Nullable Map<TopicPartition, PublishedOffset> groupOffsets;
@@ -47,6 +48,16 @@ public final class StaleBroker {
                 .forEach(partition -> leaders.put(
                         partition.getName(), new Leader(partition.getOffsets(), partition.getLastStableOffset())));
         groupOffsets = coordinatesGroup ? Map.copyOf(cluster.getGroupOffsets()) : null;
+    }
+
+    /** Gives a second broker the same view, so that a comparison of two brokers can be stale too. */
+    public StaleBroker withSecondBroker() {
+        isAlone = false;
+        return this;
+    }
+
+    boolean isAlone() {
+        return isAlone;
     }
 
     public long getAnswerCount() {

@@ -229,6 +229,16 @@ public final class BrokerConnections implements AutoCloseable {
                 .orElse(broker);
     }
 
+    /** Returns the fastest other broker, or {@code broker} if no other is reachable. Prefers an open connection. */
+    Node findOtherBroker(Node broker) {
+        return refresher.fetchNodes().stream()
+                .filter(other -> other.id() != broker.id() && !hasFailed(other))
+                .min(Comparator.comparing(this::isOverdue)
+                        .thenComparingLong(this::getExpectedWaitMs)
+                        .thenComparing(other -> !isReady(other) && !isBusy(other)))
+                .orElse(broker);
+    }
+
     /** Returns whether {@code connection} has a request in flight. */
     boolean isBusy(Node connection) {
         return client.hasInFlightRequests(connection.idString()) && versions.get(connection.idString()) != null;
