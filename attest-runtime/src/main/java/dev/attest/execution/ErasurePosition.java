@@ -123,8 +123,34 @@ final class ErasurePosition {
         return !queue.hasReached(0) || (queue.isReplayingBelow(Long.MAX_VALUE) && !queue.isCaughtUp());
     }
 
-    /** Returns whether the first record of {@code input}, whose queue is not empty, follows this position. */
+    /** Returns whether the first record of {@code input}, whose queue is not empty, must wait for the erasure. */
     boolean holdsInput(InputRunner<?, ?> input) {
+        return isFollowedBy(input) && !isOvertakenBy(input);
+    }
+
+    /**
+     * Returns whether later records of {@code input} may precede the deletion unless they use the subject's entries. A request waits
+     * for a producer's open transaction in another topic, which must not delay them.
+     */
+    boolean isOvertakenBy(InputRunner<?, ?> input) {
+        if (isRecorded) {
+            return false;
+        }
+        for (Map.Entry<InputRunner<?, ?>, Long> entry : offsets.entrySet()) {
+            InputQueue queue = entry.getKey().getQueue();
+            if (entry.getKey().getMode() != InputMode.PRIORITY
+                    && !entry.getKey().getTopic().equals(input.getTopic())
+                    && !queue.hasReached(entry.getValue())
+                    && !queue.fill()
+                    && queue.isBlockedByTransaction()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the first record of {@code input}, whose queue is not empty, follows this position. */
+    boolean isFollowedBy(InputRunner<?, ?> input) {
         return input.getMode() != InputMode.PRIORITY
                 && input.getQueue().getFirstOffset() >= offsets.getOrDefault(input, Long.MAX_VALUE)
                 && (isRecorded || currentEnds.keySet().stream().noneMatch(other -> isReplaying(other.getQueue())));

@@ -20,6 +20,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ final class ErasureRunner implements ErasureQueue {
 
     private final List<Outcome> outcomes = new ArrayList<>();
     private @Nullable ErasurePosition holdingPosition;
+    private @Nullable ErasureSubjects pendingSubjects;
     private List<PartialErasures.Entry> due;
 
     /** Those of {@link #due} that leave a tombstone, once some of their deletions are staged. */
@@ -111,6 +114,7 @@ final class ErasureRunner implements ErasureQueue {
             }
         }
         pending.get(key).erasures().add(erasure);
+        pendingSubjects = null;
     }
 
     @Override
@@ -160,6 +164,50 @@ final class ErasureRunner implements ErasureQueue {
         return holdingPosition;
     }
 
+    /**
+     * Runs the {@code call} of the first record of {@code input}. If that record {@linkplain ErasurePosition#isOvertakenBy overtakes} an
+     * erasure, the call waits at its first use of a subject's entry.
+     */
+    long runGuardedCall(InputRunner<?, ?> input, LongSupplier call) {
+        ErasurePosition position = holdingPosition;
+        if (position == null || !position.isFollowedBy(input)) {
+            return call.getAsLong();
+        }
+        if (pendingSubjects == null) {
+            pendingSubjects = new ErasureSubjects(
+                    scope,
+                    applicationId,
+                    pending.values().stream()
+                            .flatMap(group -> group.erasures().stream())
+                            .toList());
+        }
+        for (StateLifecycle.Erasure<?> store : stores) {
+            Predicate<byte[]> isErased = pendingSubjects.createKeyTest(store);
+            scope.setKeyGuard(StoreLayout.getName(store.store()), key -> {
+                if (mayBeErased(isErased, key)) {
+                    throw new PendingAnswerException(
+                            "an erasure, which follows a producer's open transaction in another input",
+                            () -> !position.isOvertakenBy(input),
+                            Stall.Cause.OPEN_INPUT_TRANSACTION);
+                }
+            });
+        }
+        try {
+            return call.getAsLong();
+        } finally {
+            stores.forEach(store -> scope.setKeyGuard(StoreLayout.getName(store.store()), null));
+        }
+    }
+
+    /** A lookup can have a key that no entry has, and that the application's function rejects. */
+    private static boolean mayBeErased(Predicate<byte[]> isErased, byte[] key) {
+        try {
+            return isErased.test(key);
+        } catch (RuntimeException e) {
+            return true;
+        }
+    }
+
     /** Returns {@code selected}, or null if its first record is later than the stream time of a tombstone of other topics. */
     @Nullable
     InputRunner<?, ?> admitInput(InputRunner<?, ?> selected) {
@@ -185,9 +233,11 @@ final class ErasureRunner implements ErasureQueue {
             }
             scan = new ErasureScan(
                     scope,
-                    applicationId,
                     stores,
-                    due.stream().map(PartialErasures.Entry::tombstone).toList());
+                    new ErasureSubjects(
+                            scope,
+                            applicationId,
+                            due.stream().map(PartialErasures.Entry::tombstone).toList()));
         }
         if (scan.getEntryCount() > MAX_REPEATED_ENTRY_COUNT && scope.findTombstones() == null) {
             needsTombstoneStore = true;
@@ -219,6 +269,7 @@ final class ErasureRunner implements ErasureQueue {
             return false;
         }
         due = taken;
+        pendingSubjects = null;
         recorded = tombstones;
         holdingPosition = pending.values().stream()
                 .map(Group::position)

@@ -1,21 +1,15 @@
 package dev.attest.execution;
 
-import dev.attest.api.KeyValueSpec;
 import dev.attest.api.StateLifecycle;
-import dev.attest.program.Erasure;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** Finds and deletes the entries of some subjects in the erasable stores of one task, a page at a time. Nothing else may write meanwhile. */
 final class ErasureScan {
@@ -29,28 +23,19 @@ final class ErasureScan {
     private record Match(KeyValueBuffer store, byte[] key) {}
 
     private final TaskScope scope;
-    private final Set<String> applicationIds;
+    private final ErasureSubjects subjects;
     private final Deque<StateLifecycle.Erasure<?>> unscannedStores;
-    private final Set<String> subjectHashes;
-    private final Set<String> matchedHashes = new HashSet<>();
+
     private final List<Match> matches = new ArrayList<>();
     private long matchBytes;
     private long entryCount;
 
-    /** Adjacent keys often have one subject. */
-    private byte @Nullable [] lastSubject;
-
-    private boolean isLastSubjectErased;
-
     private byte[] nextKey = Scans.FIRST_KEY;
 
-    ErasureScan(TaskScope scope, String applicationId, List<StateLifecycle.Erasure<?>> stores, List<Erasure> erasures) {
+    ErasureScan(TaskScope scope, List<StateLifecycle.Erasure<?>> stores, ErasureSubjects subjects) {
         this.scope = scope;
-        applicationIds = erasures.stream()
-                .map(erasure -> erasure.applicationId().orElse(applicationId))
-                .collect(Collectors.toSet());
+        this.subjects = subjects;
         unscannedStores = new ArrayDeque<>(stores);
-        subjectHashes = erasures.stream().map(Erasure::subjectHash).collect(Collectors.toSet());
     }
 
     boolean isComplete() {
@@ -71,36 +56,18 @@ final class ErasureScan {
         return 1L + page.entries().size();
     }
 
-    private <K> ScanPage matchPage(StateLifecycle.Erasure<K> erasable) {
+    private ScanPage matchPage(StateLifecycle.Erasure<?> erasable) {
         KeyValueBuffer store = scope.getEntries(StoreLayout.getName(erasable.store()));
-        StoreCodec<K> keys = scope.getStores().bind(erasable.store(), erasable.keySerde());
+        Predicate<byte[]> isErased = subjects.createKeyTest(erasable);
         ScanPage page = store.scanPage(nextKey, null, PAGE_SIZE, 0);
         for (Map.Entry<byte[], byte[]> entry : page.entries()) {
             byte[] key = entry.getKey();
-            byte[] subject = erasable.toSubject()
-                    .apply(keys.decode(
-                            erasable.store() instanceof KeyValueSpec ? key.clone() : TimePrefix.getPayload(key)));
-            if (subject != null && isErased(subject)) {
+            if (isErased.test(key)) {
                 matches.add(new Match(store, key));
                 matchBytes += key.length + MATCH_OVERHEAD_BYTES;
             }
         }
         return page;
-    }
-
-    private boolean isErased(byte[] subject) {
-        if (!Arrays.equals(subject, lastSubject)) {
-            lastSubject = subject.clone();
-            isLastSubjectErased = false;
-            for (String applicationId : applicationIds) {
-                String hash = Erasure.hashSubject(applicationId, subject);
-                if (subjectHashes.contains(hash)) {
-                    matchedHashes.add(hash);
-                    isLastSubjectErased = true;
-                }
-            }
-        }
-        return isLastSubjectErased;
     }
 
     /** Returns the number of entries that it has read. */
@@ -110,7 +77,7 @@ final class ErasureScan {
 
     /** Returns whether the scan has found an entry of the subject so far. */
     boolean hasMatched(String subjectHash) {
-        return matchedHashes.contains(subjectHash);
+        return subjects.hasMatched(subjectHash);
     }
 
     /** Returns an estimate of the heap that {@link #deleteMatches} would need. */

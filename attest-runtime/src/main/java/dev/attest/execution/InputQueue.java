@@ -426,6 +426,11 @@ final class InputQueue implements Handover, AutoCloseable {
         return cursor.getEndOffset() >= 0 && getLag() == 0;
     }
 
+    /** Returns whether the next record is one of an open transaction, or follows one. */
+    boolean isBlockedByTransaction() {
+        return cursor.getHighWatermark() > cursor.getEndOffset() && isCaughtUp();
+    }
+
     /** Returns whether the task owns the partition, and has processed all its records below {@code offset}. */
     boolean hasReached(long offset) {
         return handover.isFinal() && Math.max(0, getNextOffset()) >= offset;
@@ -453,7 +458,7 @@ final class InputQueue implements Handover, AutoCloseable {
         }
         boolean isWaiting = isWaitingForHandover();
         long stableOffset = isWaiting ? handover.endOffset() : cursor.getEndOffset();
-        boolean isBlocked = isWaiting || (cursor.getHighWatermark() > stableOffset && isCaughtUp());
+        boolean isBlocked = isWaiting || isBlockedByTransaction();
         if (!isBlocked || blockedOffset != stableOffset) {
             blockedOffset = isBlocked ? stableOffset : -1;
             blockedSinceMs = nowMs;

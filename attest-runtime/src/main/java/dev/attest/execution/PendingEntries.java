@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A key-value store with the writes of the current {@link RecordTransaction} on top. */
@@ -34,6 +35,7 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
     private byte @Nullable [] onlyKey;
     private byte[] onlyValue = TOMBSTONE;
     private boolean hasHints;
+    private @Nullable Consumer<byte[]> keyGuard;
 
     // A call's only write can instead be a copy of two ranges, its key and its value.
     private final ByteWriter copiedEntry = new ByteWriter(0);
@@ -44,8 +46,24 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
         this.transaction = transaction;
     }
 
+    /** {@code guard} gets each key that a call reads or writes, and can end the call with a {@link PendingAnswerException}. */
+    void setKeyGuard(@Nullable Consumer<byte[]> guard) {
+        keyGuard = guard;
+    }
+
+    private void checkKey(byte[] key) {
+        if (keyGuard != null) {
+            try {
+                keyGuard.accept(key);
+            } catch (PendingAnswerException e) {
+                throw transaction.interruptCall(e);
+            }
+        }
+    }
+
     @Override
     public byte @Nullable [] get(byte[] key) {
+        checkKey(key);
         moveCopiedEntry();
         byte[] pending = Arrays.equals(key, onlyKey) ? onlyValue : writes.get(key);
         if (pending != null) {
@@ -64,7 +82,7 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
 
     @Override
     public boolean readValue(byte[] key, int start, int length, ByteWriter target) {
-        if (hasWrites() || (transaction.predictor != null && !hasHints)) {
+        if (hasWrites() || keyGuard != null || (transaction.predictor != null && !hasHints)) {
             return KeyValueBuffer.super.readValue(key, start, length, target);
         }
         try {
@@ -85,6 +103,9 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
         moveOnlyKeyToMap();
         List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
         ScanPage page = scanStore(from, to, limit, maxValueBytes);
+        if (keyGuard != null) {
+            page.entries().forEach(entry -> checkKey(entry.getKey()));
+        }
         overlayWrites(page.entries(), from, page.nextKey() == null ? to : page.nextKey(), maxValueBytes, entries);
         return entries.size() > limit
                 ? new ScanPage(
@@ -126,6 +147,7 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
 
     @Override
     public void put(byte[] key, byte[] value) {
+        checkKey(key);
         sampleAccess(key);
         transaction.countWrite((long) key.length + value.length);
         if (!hasWrites()) {
@@ -143,7 +165,7 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
 
     @Override
     public void put(byte[] key, int keyStart, int keyLength, byte[] value, int valueStart, int valueLength) {
-        if (hasWrites() || (long) keyLength + valueLength > MAX_COPIED_BYTES) {
+        if (hasWrites() || keyGuard != null || (long) keyLength + valueLength > MAX_COPIED_BYTES) {
             KeyValueBuffer.super.put(key, keyStart, keyLength, value, valueStart, valueLength);
             return;
         }

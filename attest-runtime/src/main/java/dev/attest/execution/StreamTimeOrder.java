@@ -113,7 +113,9 @@ final class StreamTimeOrder implements CallOrder {
             return 1;
         }
         try {
-            return parts.calls().processFirst(input);
+            return erasures.isActive()
+                    ? erasures.runGuardedCall(input, () -> parts.calls().processFirst(input))
+                    : parts.calls().processFirst(input);
         } catch (ProcessingException | PendingAnswerException e) {
             time.setStreamTimeMs(previousTimeMs);
             throw e;

@@ -32,7 +32,6 @@ import dev.attest.program.RecordId;
 import dev.attest.runtime.Request;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
-import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -40,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
@@ -55,7 +55,7 @@ final class TaskScope implements TaskContext {
     private final RecordTransaction transaction = new RecordTransaction();
     private final StagedOutputs outputs = new StagedOutputs(transaction);
     private final StagedCounters counters = new StagedCounters(transaction);
-    private final Map<String, KeyValueBuffer> entriesByName = new HashMap<>();
+    private final Map<String, PendingEntries> entriesByName = new HashMap<>();
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
     private final Map<String, Handover> handoversByName = new HashMap<>();
     private final List<String> inputTopics;
@@ -545,7 +545,12 @@ final class TaskScope implements TaskContext {
         return isInAuxiliaryCall ? auxiliaryId : null;
     }
 
-    KeyValueBuffer getEntries(String name) {
+    /** See {@link PendingEntries#setKeyGuard}. */
+    void setKeyGuard(String name, @Nullable Consumer<byte[]> guard) {
+        getEntries(name).setKeyGuard(guard);
+    }
+
+    PendingEntries getEntries(String name) {
         return entriesByName.computeIfAbsent(
                 name, absent -> new PendingEntries(migrations.getStore(name), transaction));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
@@ -15,7 +16,6 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.ErasureTerms;
 import dev.attest.execution.PartialErasures;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.program.Erasure;
@@ -23,6 +23,7 @@ import dev.attest.program.InputEnds;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.Stall;
 import dev.attest.store.FeatureLevel;
+import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,31 +50,35 @@ class ErasurePositionTest {
     /** Few entries then exceed the limits of a page and of a commit. */
     private static final String KEY_PADDING = "x".repeat(1_000);
 
-    /** Each record adds as many entries as its value says, and reports how many its user then has. */
-    private static final Application JOB = Application.builder()
-            .addOutput(REPORTS, Partitioning.SAME_AS_INPUT)
-            .addStore(ENTRIES)
-            .addInput(EVENTS, task -> {
-                KeyValueStore<String, Long> entries = task.getKeyValueStore(ENTRIES);
-                return record -> {
-                    String prefix = record.getKey() + "/";
-                    for (int index = 0; index < Integer.parseInt(record.getValue()); index++) {
-                        entries.put(
-                                prefix + record.getPartition() + "/" + record.getOffset() + "/" + index + KEY_PADDING,
-                                1L);
-                    }
-                    task.getOutput(REPORTS)
-                            .emit(
-                                    record.getKey(),
-                                    record.getKey() + "="
-                                            + entries.scanPrefix(prefix).count());
-                };
-            })
-            .addErasure(ENTRIES, key -> key.substring(0, key.indexOf('/')).getBytes(UTF_8))
-            .build();
+    private static final Application JOB = createBuilder().build();
 
     private ChangingJobRun run;
     private int recordCount;
+
+    /** Each record adds as many entries as its value says, and reports how many its user then has. */
+    private static ApplicationBuilder createBuilder() {
+        return Application.builder()
+                .addOutput(REPORTS, Partitioning.SAME_AS_INPUT)
+                .addStore(ENTRIES)
+                .addInput(EVENTS, task -> {
+                    KeyValueStore<String, Long> entries = task.getKeyValueStore(ENTRIES);
+                    return record -> {
+                        String prefix = record.getKey() + "/";
+                        for (int index = 0; index < Integer.parseInt(record.getValue()); index++) {
+                            entries.put(
+                                    prefix + record.getPartition() + "/" + record.getOffset() + "/" + index
+                                            + KEY_PADDING,
+                                    1L);
+                        }
+                        task.getOutput(REPORTS)
+                                .emit(
+                                        record.getKey(),
+                                        record.getKey() + "="
+                                                + entries.scanPrefix(prefix).count());
+                    };
+                })
+                .addErasure(ENTRIES, key -> key.substring(0, key.indexOf('/')).getBytes(UTF_8));
+    }
 
     private void createRun(long seed) {
         run = new ChangingJobRun(
@@ -314,29 +319,52 @@ class ErasurePositionTest {
     }
 
     @Test
-    @KnownBug("reports while the transaction is open")
     void openTransactionOfAnUnmergedInputDelaysNoOtherInputDuringAnErasure() {
-        Application job = Application.builder()
-                .addOutput(REPORTS, Partitioning.SAME_AS_INPUT)
-                .addStore(ENTRIES)
-                .addInput(EVENTS, task -> record -> task.getOutput(REPORTS).emit(record.getKey(), record.getKey()))
-                .addInput(Topic.of("notes", Serdes.String(), Serdes.String()), InputMode.UNMERGED, task -> record -> {})
-                .addErasure(ENTRIES, key -> key.getBytes(UTF_8))
-                .build();
-        run = new ChangingJobRun(1, job, scenario -> scenario.taskCount() == 1);
-        startWorkers();
-        run.cluster
-                .beginTransaction()
-                .append(new ProducerRecord<>("notes", 0, Workload.START_TIME_MS, null, new byte[1]));
-        sendRecord(0, "bob", 1);
-        waitForReports();
-        requestUntilTimeout("first");
+        SimulatedTransaction transaction = eraseBehindAnOpenTransaction();
         sendRecord(0, "ann", 1);
         run.runFor(10_000);
 
         assertThat(run.readValues("reports", 0))
                 .as("reports while the transaction is open")
-                .contains("ann");
+                .contains("ann=1");
+
+        transaction.commit();
+        run.runFor(5_000);
+        sendRecord(0, "first", 0);
+        assertThat(waitForReports()).endsWith("first=0");
+    }
+
+    /** A record with 0 entries only reads. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void laterRecordOfTheSubjectWaitsForAnErasureBehindAnOpenTransaction(int entryCount) {
+        SimulatedTransaction transaction = eraseBehindAnOpenTransaction();
+        sendRecord(0, "first", entryCount);
+        run.runFor(10_000);
+        assertThat(run.readValues("reports", 0)).hasSize(2);
+
+        transaction.commit();
+        sendRecord(0, "first", 0);
+
+        assertThat(waitForReports()).endsWith("first=" + entryCount, "first=" + entryCount);
+    }
+
+    /** The transaction has a record that adds an entry of the subject "first". */
+    private SimulatedTransaction eraseBehindAnOpenTransaction() {
+        Application job = createBuilder()
+                .addInput(
+                        Topic.of("notes", Serdes.String(), Serdes.String()),
+                        InputMode.UNMERGED,
+                        task -> record -> task.getKeyValueStore(ENTRIES).put("first/note", 1L))
+                .build();
+        run = new ChangingJobRun(1, job, scenario -> scenario.taskCount() == 1);
+        startWorkers();
+        SimulatedTransaction transaction = run.cluster.beginTransaction();
+        transaction.append(new ProducerRecord<>("notes", 0, Workload.START_TIME_MS, null, new byte[1]));
+        sendRecord(0, "bob", 1);
+        waitForReports();
+        requestUntilTimeout("first");
+        return transaction;
     }
 
     @Test
