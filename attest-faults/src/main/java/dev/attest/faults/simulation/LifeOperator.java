@@ -157,7 +157,7 @@ record LifeOperator(LifeRegion region, LifeJob job) {
                     restoreTasks(/* isFailover= */ true);
                     return;
                 }
-                if (attempt == MAX_ATTEMPT_COUNT || !isFailover || !skipMirroredResults()) {
+                if (attempt == MAX_ATTEMPT_COUNT || !isFailover || !job.getModel().hasDoubtedImport() || !skipMirroredResults()) {
                     throw new AssertionError("no way on: " + e.getMessage() + "; " + region.describeProblems(), e);
                 }
             }

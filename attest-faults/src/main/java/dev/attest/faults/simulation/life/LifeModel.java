@@ -49,6 +49,11 @@ public abstract class LifeModel {
     /** Applies an accepted loss of {@code task}. {@code isNamed} tests a record's number. Returns false if nothing justifies it. */
     public abstract boolean acceptLoss(Loss.Kind kind, int task, IntPredicate isNamed);
 
+    /** Returns whether a failover can have lost an import that has not been repeated. */
+    public boolean hasDoubtedImport() {
+        return false;
+    }
+
     public SentRecord addRecord(String topic, String key, String id, long amountMinor, long timestampMs) {
         SentRecord record = new SentRecord(
                 records.size(), topic, key, id, amountMinor, timestampMs, erasureCounts.getOrDefault(key, 0));

@@ -97,6 +97,11 @@ public final class PaymentsLifeModel extends LifeModel {
     }
 
     @Override
+    public boolean hasDoubtedImport() {
+        return imports.values().stream().anyMatch(imported -> imported.certainNumber == Integer.MAX_VALUE);
+    }
+
+    @Override
     int getVersion() {
         return maxWindowsSeconds.size() - 1;
     }
@@ -108,14 +113,12 @@ public final class PaymentsLifeModel extends LifeModel {
 
     @Override
     public boolean acceptLoss(Loss.Kind kind, int task, IntPredicate isNamed) {
-        boolean hasDoubtedImport =
-                imports.values().stream().anyMatch(imported -> imported.certainNumber == Integer.MAX_VALUE);
         if (kind == Loss.Kind.LATE_EXPIRY && !imports.isEmpty()) {
             timelyNumbers.put(task, getRecords().size());
             return true;
         }
         if (kind != Loss.Kind.INCOMPLETE_STATE) {
-            return kind == Loss.Kind.MISSING_IMPORTS && hasDoubtedImport;
+            return kind == Loss.Kind.MISSING_IMPORTS && hasDoubtedImport();
         }
         // A replay decides otherwise only for an ID of a lost import, or for one that has had a shorter window.
         boolean hasLongerWindow = false;
@@ -133,7 +136,7 @@ public final class PaymentsLifeModel extends LifeModel {
                 }
             }
         }
-        return hasDoubtedImport || hasLongerWindow;
+        return hasDoubtedImport() || hasLongerWindow;
     }
 
     private long getMinWindowSeconds(int number) {
