@@ -6,10 +6,10 @@
 
 **Cause.** The coordinator stored the start position only after the agreement. The waiting workers cannot declare one, because their inputs are `HELD`.
 
-**Fix.** A definition that fixes a start position waits for its intent in the store, as a removal does, and the intent has the offsets. A failover from an earlier snapshot prints that it processes the records before them.
+**Fix.** A definition that fixes a start position waits for its intent in the store, as a removal does, and the intent has the offsets. A failover from an earlier snapshot prints that it processes the records before them. A recovery in place takes an intent that its workers have as agreed, so it keeps the offsets instead of resolving `end` again.
 
 **Cost.** While the store is unavailable, such a deployment waits, and the workers that have it run no task.
 
 **Not fixed.** The loss is printed, not avoided. That would need the records before the start in the intent, as [a tombstone has them](erasure-tails.md). The snapshot that follows each deployment ends it after seconds.
 
-**Test.** `StateContextTest.startPositionWaitsForTheStoreSoThatAFailoverPrintsItsLoss`.
+**Tests.** In `StateContextTest`: `startPositionWaitsForTheStoreSoThatAFailoverPrintsItsLoss` and `startPositionIsRestoredFromItsIntent`.

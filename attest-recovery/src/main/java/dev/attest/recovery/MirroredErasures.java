@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.execution.TaskTime;
 import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
@@ -122,27 +123,40 @@ final class MirroredErasures {
                 RecordScanner inputs =
                         new RecordScanner(log, own.getKey(), own.getValue(), pairing.replayEndOffset())) {
             long importIndex = 0;
+            long maxTimestampMs = log.getEnvironment().getClock().getEpochMs() + TaskTime.MAX_LEAD_MS;
+            long streamTimeMs = snapshotProgress.streamTimeMs();
             while (!unlocated.isEmpty() && results.advance()) {
                 RecordSummary result = TaskResults.parseResult(format, results.copyRecord());
                 if (result == null) {
                     continue;
                 }
                 TopicPartition input = new TopicPartition(own.getKey().topic(), result.inputPartition());
+                if (result.timestampMs() <= maxTimestampMs) {
+                    streamTimeMs = Math.max(streamTimeMs, result.timestampMs());
+                }
                 if (results.getOffset() >= pairing.importedRange().start()) {
-                    visitResult(input, result.inputOffset(), importIndex++);
+                    visitResult(input, result.inputOffset(), streamTimeMs, importIndex++);
                 } else if (inputs.advance()) {
-                    visitResult(input, result.inputOffset(), importIndex);
+                    visitResult(input, result.inputOffset(), streamTimeMs, importIndex);
                     own.setValue(inputs.getOffset() + 1);
                 }
             }
         }
     }
 
-    private void visitResult(TopicPartition input, long inputOffset, long importIndex) {
+    /**
+     * Returns whether a result, after which the task has {@code streamTimeMs}, follows {@code tombstone}. One of a later cluster than
+     * the snapshot's has offsets that only some results share, so those decide only at its own stream time.
+     */
+    private boolean followsTombstone(Erasure tombstone, TopicPartition input, long inputOffset, long streamTimeMs) {
+        return hasSnapshotTopics(tombstone) || streamTimeMs == tombstone.streamTimeMs()
+                ? inputOffset >= getPosition(tombstone, input).offset()
+                : streamTimeMs > tombstone.streamTimeMs();
+    }
+
+    private void visitResult(TopicPartition input, long inputOffset, long streamTimeMs, long importIndex) {
         while (!unlocated.isEmpty()
-                && hasSnapshotTopics(unlocated.element().tombstone())
-                && inputOffset
-                        >= getPosition(unlocated.element().tombstone(), input).offset()) {
+                && followsTombstone(unlocated.element().tombstone(), input, inputOffset, streamTimeMs)) {
             located.add(new Located(unlocated.remove().tombstone(), Map.copyOf(offsets), importIndex));
             importOffsets.put(importIndex, -1L);
         }

@@ -48,6 +48,9 @@ final class MirroredSnapshot {
         Set<String> topics = DamagedLog.listTopics(getProgress());
         if (!definitions.isEmpty()) {
             topics.retainAll(definitions.get(definitions.size() - 1).topics().keySet());
+            // What a deployment has added can be rolled back, and StateContext prints that loss.
+            topics.removeIf(topic -> !definitions.get(0).topics().containsKey(topic)
+                    && !agreement.getDefinition().topics().containsKey(topic));
         }
         agreement.getDefinition().retirements().droppedTopics().forEach(topics::remove);
         String source = "the snapshots in " + snapshot.task().objects().prefix();

@@ -356,6 +356,16 @@ final class PositionPlan {
                                         : ", and Kafka no longer has the records to repeat it. Reseed from a newer disk, or pass"
                                                 + " --repeat-results to accept the replayed state"));
         for (TopicPartition other : InputNames.listPartitions(input.topic(), partition, progress)) {
+            ReplayExpectation unverified = ReplayExpectation.fromProgress(progress, log.getName(other));
+            if (unverified != null && !other.equals(input) && unverified.endOffset() > unverified.startOffset()) {
+                addLoss(
+                        Loss.Kind.INCOMPLETE_STATE,
+                        other,
+                        unverified.startOffset(),
+                        unverified.endOffset(),
+                        policy.mayRepeat(),
+                        "this partition is part of the same replay");
+            }
             progress = ReplayExpectation.replaceAttribute(progress, log.getName(other), null);
         }
         TaskImports imports = TaskImports.findImports(log, partition, progress);

@@ -129,7 +129,9 @@ final class StateContext {
         Optional<DefinitionHistory> later = streamContexts(state)
                 .sorted(Comparator.comparingInt(
                         context -> -context.replacedChangelogs().size()))
-                .map(context -> context.isIntent() ? removeLast(context.history()) : context.history())
+                .map(context -> context.isIntent() && !hasWorkers(context.history())
+                        ? removeLast(context.history())
+                        : context.history())
                 .filter(candidate -> committed == null
                         ? state.getDefinitions()
                                 .isCoveredBy(candidate.definitions().get(0))
@@ -147,6 +149,12 @@ final class StateContext {
                                 || (successorIds.contains(context.changelogId())
                                         && context.replacedChangelogs().contains(stateId)))
                         && (stateId.equals(currentId) || !context.changelogId().equals(currentId)));
+    }
+
+    /** Workers that have the intended definition complete the change, with the intent's start positions. */
+    private boolean hasWorkers(DefinitionHistory intent) {
+        return control.getRoster().listDefinitions().stream()
+                .anyMatch(definition -> intent.withDefinition(definition).getLength() == intent.getLength());
     }
 
     private static DefinitionHistory removeLast(DefinitionHistory intent) {
@@ -180,16 +188,13 @@ final class StateContext {
         }
     }
 
-    /** Workers that have the intended definition complete the change. */
     private void addUnconfirmedChange(DefinitionHistory confirmed, ResultPolicy policy) {
         states.stream()
                 .flatMap(this::streamContexts)
                 .filter(StoredContext::isIntent)
                 .map(StoredContext::history)
                 .filter(intent -> intent.getLength() > confirmed.getLength() && confirmed.isPrefixOf(intent))
-                .filter(intent -> control.getRoster().listDefinitions().stream()
-                        .noneMatch(
-                                definition -> intent.withDefinition(definition).getLength() == intent.getLength()))
+                .filter(intent -> !hasWorkers(intent))
                 .findFirst()
                 .ifPresent(intent -> log.addLoss(
                         Loss.Kind.INCOMPLETE_STATE,

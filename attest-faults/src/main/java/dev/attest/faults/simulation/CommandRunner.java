@@ -4,6 +4,7 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Plan;
+import dev.attest.plan.RefusalException;
 import dev.attest.recovery.Recovery;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Runs the commands of a recovery, and accepts their plans. Any command can crash, and is then run again. */
@@ -25,7 +27,7 @@ record CommandRunner(Environment environment, Fleet fleet, History history) {
     }
 
     /** Accepts one plan at a time, and only after the command has run on every disk. */
-    void recoverDisks(List<StateDisk> disks, Consumer<Plan> onAcceptance) {
+    void recoverDisks(List<StateDisk> disks, Consumer<Plan> onAcceptance, Predicate<RefusalException> omitsDisk) {
         Set<String> acceptedHashes = new HashSet<>();
         for (int round = 0; round < MAX_ACCEPTANCE_COUNT && !disks.isEmpty(); round++) {
             List<Plan> plans = new ArrayList<>();
@@ -38,6 +40,11 @@ record CommandRunner(Environment environment, Fleet fleet, History history) {
                     });
                 } catch (AcceptanceRequiredException e) {
                     plans.add(e.getPlan());
+                } catch (RefusalException e) {
+                    if (!omitsDisk.test(e)) {
+                        throw e;
+                    }
+                    disks.remove(disk);
                 }
             }
             if (round > 0 && !plans.isEmpty()) {

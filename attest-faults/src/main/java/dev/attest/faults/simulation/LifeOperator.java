@@ -38,14 +38,19 @@ record LifeOperator(LifeRegion region, LifeJob job) {
     /** These losses are possible as far as the command can know. The run has none of them, so the results must stay exact. */
     private static final List<String> WARNINGS = List.of(
             "has had an election",
+            "does not extend the consumer group's",
+            "lack the timestamps of their input",
+            "has no result. If it was recreated",
             "the store lacks a later snapshot",
             "nothing proves that each producer ID",
             "has results whose input offsets do not ascend",
             "They lack the imports and erasures of the cluster that has run since");
 
     /** These excuse nothing either, but a removed input would be read from its start if it were added again. */
-    private static final List<String> MOVED_INPUT_WARNINGS =
-            List.of("it has input positions of another or an unknown topic ID", "if such an input was recreated");
+    private static final List<String> MOVED_INPUT_WARNINGS = List.of(
+            "it has input positions of another or an unknown topic ID",
+            "if such an input was recreated",
+            "was recreated, so any records of the former topic");
 
     private static final Pattern LOST_START =
             Pattern.compile("its snapshot precedes the start position of (input-\\d+)");
@@ -111,7 +116,7 @@ record LifeOperator(LifeRegion region, LifeJob job) {
     /** Runs {@code attest recover apply} on each disk and then without one, and starts the workers. */
     void recoverDisks() {
         try {
-            getRunner().recoverDisks(new ArrayList<>(region.listDisks()), this::acceptPlan);
+            getRunner().recoverDisks(new ArrayList<>(region.listDisks()), this::acceptPlan, this::omitsDisk);
             runCommand("resume", (process, recovery) -> recovery.resumeTasks());
             region.startWorkers();
         } catch (RefusalException e) {
@@ -121,6 +126,16 @@ record LifeOperator(LifeRegion region, LifeJob job) {
             noteWayOn("restore instead of recover", String.valueOf(e.getMessage()));
             restoreInPlace();
         }
+    }
+
+    /** A waiting region's disk can have a copy from before the failover, with that region's own definitions. */
+    private boolean omitsDisk(RefusalException refusal) {
+        boolean isAdvised =
+                region.failoverCount > 0 && String.valueOf(refusal.getMessage()).contains("Leave out the disk");
+        if (isAdvised) {
+            noteWayOn("a disk left out", String.valueOf(refusal.getMessage()));
+        }
+        return isAdvised;
     }
 
     /** No worker may run, since the simulated ones cannot stop for the repin without exiting. */
@@ -143,6 +158,7 @@ record LifeOperator(LifeRegion region, LifeJob job) {
                 String refusal = String.valueOf(e.getMessage());
                 if (attempt < MAX_ATTEMPT_COUNT && (refusal + region.refusals).contains("has had a window of")) {
                     noteWayOn("the longest window", refusal);
+                    var unused = job.followAdvice(refusal + region.refusals);
                     region.stopWorkers();
                     region.refusals.clear();
                     region.setApplication(job.createApplication(region.heldInputs));
@@ -157,7 +173,10 @@ record LifeOperator(LifeRegion region, LifeJob job) {
                     restoreTasks(/* isFailover= */ true);
                     return;
                 }
-                if (attempt == MAX_ATTEMPT_COUNT || !isFailover || !job.getModel().hasDoubtedImport() || !skipMirroredResults()) {
+                if (attempt == MAX_ATTEMPT_COUNT
+                        || !isFailover
+                        || !job.getModel().mayLackResults()
+                        || !skipMirroredResults()) {
                     throw new AssertionError("no way on: " + e.getMessage() + "; " + region.describeProblems(), e);
                 }
             }

@@ -394,7 +394,7 @@ final class LifeSimulation {
             ChangingJobRun.removeAbsentWorkers(region.environment, region.fleet);
         }
         region.waitUntil("the deployment", hasEnded);
-        if (!region.refusals.isEmpty() && job.followAdvice(region.refusals.get(0))) {
+        if (!region.refusals.isEmpty() && job instanceof CounterJob && job.followAdvice(region.refusals.get(0))) {
             recorder.note("life: way on: a drop instead of a rollback", region.refusals.get(0));
             region.stopWorkers();
             region.refusals.clear();

@@ -38,7 +38,7 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                 new ArrayList<>(machines.stream().map(Machine::getDisk).toList());
         Collections.shuffle(disks, new Random(environment.drawSeed()));
         tryCommandsOutOfOrder(disks);
-        getRunner().recoverDisks(disks, plan -> {});
+        getRunner().recoverDisks(disks, plan -> {}, refusal -> false);
         if (isMirror) {
             // A disk without a copy has not done that.
             runCommand("repin", StateDisk.createEmpty(0), Recovery::pinTopics);

@@ -8,6 +8,8 @@ import dev.attest.backup.ErasureSteps;
 import dev.attest.objectstore.ObjectContent;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.AcceptanceRequiredException;
+import dev.attest.plan.Loss;
+import dev.attest.plan.Plan;
 import dev.attest.snapshot.StoredErasure;
 import dev.attest.store.io.RecordCodec;
 import java.io.IOException;
@@ -93,6 +95,33 @@ class FailoverErasureTest extends RegionTestBase {
         assertThat(readNextResult(currency)).contains("\"total_minor\":3,");
         assertThat(readNextResult("EUR"))
                 .contains(currency.equals("EUR") ? "\"total_minor\":4," : "\"total_minor\":1,");
+    }
+
+    /** The second region has no snapshot. The erasure there directly precedes a late payment or a timely one. */
+    @ParameterizedTest
+    @CsvSource({"0, 5", "1000, 5", "0, 0", "1000, 0"})
+    void erasureOfTheRegionInBetweenKeepsLaterPayments(long gapMs, int recordCount) {
+        mirrorLastSnapshot();
+        run.stopSource();
+        restoreTasks();
+        run.source = run.target;
+        run.startTarget();
+        run.mirrorAll();
+        sendPayments(run.source, 3, "EUR");
+        eraseMerchant();
+        timestampMs += gapMs;
+        sendPayments(run.source, 2, "EUR");
+        run.source.stopWorkers();
+        run.mirrorTopic(Region.INPUT, recordCount);
+        run.mirrorTopic(Region.OUTPUT, 5);
+        run.target.isMirrorFirst = true;
+        Plan plan = catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan();
+        assertThat(plan.losses()).noneMatch(loss -> loss.kind() == Loss.Kind.INCOMPLETE_STATE);
+
+        restoreTasks(plan.computeHash());
+
+        assertThat(readNextResult("EUR")).contains("\"total_minor\":3,");
     }
 
     /** Each attempt appends the mirrored results again, at other offsets. */

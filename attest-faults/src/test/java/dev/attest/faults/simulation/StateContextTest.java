@@ -236,6 +236,21 @@ class StateContextTest {
     }
 
     @Test
+    void startPositionIsRestoredFromItsIntent() {
+        first.sendRecords(VersionedRegion.SECOND_INPUT, 100);
+        first.runVersion();
+        takeLastSnapshot();
+        failWrites(key -> !key.endsWith("-intent"));
+        first.runVersion(SECOND_INPUT_FROM_END);
+        loseEverything();
+        first.startWorker(SECOND_INPUT_FROM_END);
+
+        assertThat(describeLosses(first.restore(/* isFailover= */ false), Loss.Kind.MISSING_RESULTS))
+                .isEmpty();
+        assertThat(first.processRecord()).isEqualTo("[31]");
+    }
+
+    @Test
     void repinKeepsTheStartPositionForALaterStartWithoutState() {
         first.sendRecords(VersionedRegion.SECOND_INPUT, 100);
         first.runVersion(SECOND_INPUT_FROM_END);
@@ -682,6 +697,21 @@ class StateContextTest {
         third.restore(/* isFailover= */ true);
 
         assertThat(third.processRecord()).isEqualTo("[1]");
+    }
+
+    @Test
+    void failoverAcrossARolledBackInputPrintsItsLoss() {
+        first.runVersion();
+        first.runVersion(SECOND_INPUT);
+        takeLastSnapshot();
+        first.runVersion();
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+        copyTopics(second);
+
+        assertThat(describeLosses(second.restore(/* isFailover= */ true), Loss.Kind.INCOMPLETE_STATE))
+                .anyMatch(description -> description.contains("no longer reads refunds"));
+        assertThat(second.processRecord()).isEqualTo("[41]");
     }
 
     @Test

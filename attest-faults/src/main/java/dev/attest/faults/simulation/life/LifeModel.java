@@ -49,8 +49,8 @@ public abstract class LifeModel {
     /** Applies an accepted loss of {@code task}. {@code isNamed} tests a record's number. Returns false if nothing justifies it. */
     public abstract boolean acceptLoss(Loss.Kind kind, int task, IntPredicate isNamed);
 
-    /** Returns whether a failover can have lost an import that has not been repeated. */
-    public boolean hasDoubtedImport() {
+    /** Returns whether a lost import or a printed loss can have left a state that its results do not continue. */
+    public boolean mayLackResults() {
         return false;
     }
 

@@ -10,10 +10,14 @@ import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The payments job, each of whose deployments has a longer window. */
 public final class PaymentsJob implements LifeJob {
     public static final long FIRST_WINDOW_SECONDS = 40;
+
+    private static final Pattern FORMER_WINDOW = Pattern.compile("has had a window of (\\d+) s");
 
     private final PaymentsLifeModel model;
     private final Partitioner partitioner;
@@ -67,6 +71,17 @@ public final class PaymentsJob implements LifeJob {
         windowSeconds += FIRST_WINDOW_SECONDS;
         model.beginDeployment(windowSeconds);
         return "longer window";
+    }
+
+    /** A snapshot can have the window of a canary. */
+    @Override
+    public boolean followAdvice(String refusal) {
+        Matcher window = FORMER_WINDOW.matcher(refusal);
+        if (!window.find() || Long.parseLong(window.group(1)) <= windowSeconds) {
+            return false;
+        }
+        windowSeconds = Long.parseLong(window.group(1));
+        return true;
     }
 
     @Override

@@ -97,7 +97,11 @@ public final class PaymentsLifeModel extends LifeModel {
     }
 
     @Override
-    public boolean hasDoubtedImport() {
+    public boolean mayLackResults() {
+        return hasDoubtedImport() || !excusedIds.isEmpty();
+    }
+
+    private boolean hasDoubtedImport() {
         return imports.values().stream().anyMatch(imported -> imported.certainNumber == Integer.MAX_VALUE);
     }
 
@@ -121,7 +125,6 @@ public final class PaymentsLifeModel extends LifeModel {
             return kind == Loss.Kind.MISSING_IMPORTS && hasDoubtedImport();
         }
         // A replay decides otherwise only for an ID of a lost import, or for one that has had a shorter window.
-        boolean hasLongerWindow = false;
         Map<List<String>, Integer> firstNumbers = new HashMap<>();
         imports.forEach((id, imported) -> firstNumbers.put(id, imported.firstNumber));
         for (SentRecord record : getRecords()) {
@@ -130,13 +133,12 @@ public final class PaymentsLifeModel extends LifeModel {
             Integer firstNumber = firstNumbers.putIfAbsent(id, record.number());
             if (firstNumber != null && getTask(record.key()) == task && isNamed.test(record.number())) {
                 boolean hasShorterWindow = getMinWindowSeconds(firstNumber) < maxWindowsSeconds.get(getVersion());
-                hasLongerWindow |= hasShorterWindow;
                 if (hasShorterWindow || (imported != null && imported.certainNumber == Integer.MAX_VALUE)) {
                     excusedIds.add(new ExcusedId(record.key(), record.id(), countResults(task)));
                 }
             }
         }
-        return hasDoubtedImport() || hasLongerWindow;
+        return hasDoubtedImport() || getVersion() > 0;
     }
 
     private long getMinWindowSeconds(int number) {
