@@ -33,3 +33,5 @@ Comparing definitions with `equals` makes every upgraded worker differ from the 
 ## Random versions
 
 `JobVersionSimulationTest` deploys four random changes of a DSL job under load and faults: windows with a roll-up, a merger, grace periods, sessions, a global join and a maximum delay. Its generator follows the advice of each refusal. 100 seeds, and so 400 deployments, were exact. With this check, the [order at the switch](ordering-switch.md) and the [deferral of windows](shorter-grace-period.md) removed together, 7 of 40 seeds failed. One early failure was the test's own: it sent current timestamps to workers whose clocks were 60 days behind.
+
+That test checked only the windows of the last version, and rolled nothing back. It is now [a campaign](version-campaign.md).

@@ -23,6 +23,6 @@ Each term grows along a chain of steps, so no step overtakes one that feeds it. 
 | Release all steps at one time | Timers and windows of one operator then tie, and the receiver can run first. So the DSL now also declares the delay that a timer's stored time includes |
 | Refuse the change | The reference promises it |
 
-**Tests.** `RewiredStepsTest`: six chains of windows, sessions and stages behind a topic, through up to three changes with a crash after each; and both directions of the join's change, with and without a stage. The earlier tests of deferrals and of the upgrade are unchanged.
+**Tests.** `RewiredStepsTest`: six chains of windows, sessions and stages behind a topic, through up to three changes with a crash after each; and both directions of the join's change, with and without a stage. `HandlerDelaysTest` checks 500 random sequences of switches, and a task that has missed the end of one; the first version failed both. The earlier tests of deferrals and of the upgrade are unchanged.
 
 **Cost.** A change of a delay needs the agreement of most workers, and a pause of a few commit intervals. The attributes of level 5 have changed, which no release has written.

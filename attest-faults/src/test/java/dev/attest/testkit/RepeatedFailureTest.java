@@ -96,6 +96,20 @@ class RepeatedFailureTest {
     }
 
     @Test
+    void recordThatBeginsATrialAndSucceedsInItIsCommitted() {
+        AtomicBoolean isDown = new AtomicBoolean(true);
+        SimulatedJob job = startJob(record -> {
+            if (record.requireValue().equals("bad")
+                    || (record.requireValue().equals("valid") && isDown.getAndSet(false))) {
+                throw new IllegalStateException("the lookup failed");
+            }
+        });
+        Stream.of("bad", "bad", "valid", "next", "bad").forEach(value -> job.sendRecord(INPUT, 0, "key", value, 1));
+
+        assertThat(job.readValues(DEAD_LETTERS)).containsExactly("bad", "bad", "bad");
+    }
+
+    @Test
     void singleBadRecordsRepeatNoCallOfAValidOne() {
         List<String> calls = new ArrayList<>();
         SimulatedJob job = startJob(record -> calls.add(Long.toString(Long.parseLong(record.requireValue()))));

@@ -46,7 +46,7 @@ final class HandlerDelays {
 
         long toDueMs(long timeMs) {
             if (timeMs <= closedMs) {
-                return Math.max(0, timeMs + Math.min(0, formerMs));
+                return 0;
             }
             long formerDueMs = addDelay(timeMs, formerMs);
             return formerDueMs <= switchMs
@@ -78,6 +78,9 @@ final class HandlerDelays {
     /** This task's time when it first ran that version, and then the highest such time of all tasks. */
     private long switchMs = NONE;
 
+    /** Whether the task has ever begun a switch, which another task can have completed. */
+    private boolean hasReported;
+
     private boolean hasSwitched;
     private boolean isPending;
 
@@ -85,6 +88,7 @@ final class HandlerDelays {
         progress.attributes().forEach((name, value) -> {
             if (name.equals(SWITCH_ATTRIBUTE)) {
                 String[] fields = value.split(";", -1);
+                hasReported = true;
                 key = fields[0];
                 switchMs = Long.parseLong(fields[1]);
                 hasSwitched = Boolean.parseBoolean(fields[2]);
@@ -156,7 +160,7 @@ final class HandlerDelays {
 
     /** Returns whether {@link #pollSwitch} has anything to do. It needs feature level 5. */
     boolean needsPoll() {
-        return isPending || (hasSwitched && switchMs == NONE);
+        return isPending || (hasReported && switchMs == NONE);
     }
 
     /**
@@ -215,7 +219,7 @@ final class HandlerDelays {
     }
 
     void saveAttributes(Map<String, String> attributes) {
-        if (hasSwitched || switchMs != NONE || !delays.isEmpty()) {
+        if (hasReported || switchMs != NONE || !delays.isEmpty()) {
             attributes.put(SWITCH_ATTRIBUTE, key + ";" + switchMs + ";" + hasSwitched);
             attributes.keySet().removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX));
             delays.forEach((name, delay) -> attributes.put(ATTRIBUTE_PREFIX + name, delay.format()));

@@ -54,6 +54,9 @@ final class FailedRecords implements FailurePolicy {
 
     private @Nullable FailureTrial trial;
 
+    /** The {@link #failure} can have ended in a trial, so only another attempt justifies the next one. */
+    private boolean hasFailedInExecution;
+
     /** How many permanent failures in a row have each begun within the retry timeout after the previous one. */
     private int seriesLength;
 
@@ -87,6 +90,7 @@ final class FailedRecords implements FailurePolicy {
             removal = new Removal(failed, Outcome.DEAD_LETTERED, String.valueOf(failure.getCause()));
         }
         isRemovalUncommitted = false;
+        hasFailedInExecution = false;
         nextAttemptMs = Long.MIN_VALUE;
     }
 
@@ -170,6 +174,7 @@ final class FailedRecords implements FailurePolicy {
         RecordId record = failure == null || FailureClassifier.isRetriable(failure) ? null : failure.getRecord();
         return record != null
                 && record.isInputRecord()
+                && hasFailedInExecution
                 && seriesLength >= SERIES_LENGTH_BEFORE_TRIAL
                 && !isLastAttempt
                 && removal == null
@@ -206,6 +211,7 @@ final class FailedRecords implements FailurePolicy {
             LOGGER.warn("Task {} retries with backoff", partition, latest);
         }
         failure = latest;
+        hasFailedInExecution = true;
         timeout = latest.getCause() instanceof CallTimeoutException cause ? cause : null;
         context.listener().onRecordFailure(partition);
         nextAttemptMs = nowMs + Math.max(MIN_BACKOFF_MS, Math.min(MAX_BACKOFF_MS, (nowMs - firstFailureMs) / 2));
