@@ -15,3 +15,13 @@
 **Tests.** `LowDiskTest.fullDisksKeepTheCopiesOfTasksThatRunNowhereElse` and `RetentionTest.copyIsKeptWhileNoWorkerKeepsItsClaim`.
 
 **Cost.** On a low disk, the former copy of a task that has not committed since its move stays for the truncation delay.
+
+## The commit of the holder was never required
+
+**Found by** a second model tester: the new owner needed over 30 s for its rebuild on a disk with space, and both complete copies were deleted before its first commit.
+
+**Cause.** A copy without usable state needs no such commit, and that was read from the open store. But the store is closed while the check waits for Kafka, so every copy looked empty. Both tests above had a holder that lost its claim, and never reached that condition.
+
+**Fix.** The check remembers the commit with which it began.
+
+**Test.** `RetentionTest.lowDiskDeletesACopyOnlyAfterACommitOfTheHolder`.

@@ -98,10 +98,14 @@ abstract class LocalCopyTestBase {
     }
 
     WorkerContext createContext(LogMonitor monitor) {
+        return createContext(monitor, new SimulatedDisk(1));
+    }
+
+    WorkerContext createContext(LogMonitor monitor, SimulatedDisk disk) {
         WorkerSettings settings = new WorkerSettings(
                 "app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST);
         StateDirectory directory = StateDirectories.open(
-                new SimulatedDisk(1).mount(),
+                disk.mount(),
                 Path.of("/state"),
                 StoreOptions.forTests(),
                 Runnable::run,

@@ -1,5 +1,8 @@
 package dev.attest.task;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.attest.testkit.simulation.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -26,7 +29,8 @@ import org.junit.jupiter.api.Test;
 
 /** A copy at commit 2 is no longer placed on its worker, and another worker holds the task. */
 class RetentionTest extends LocalCopyTestBase {
-    private final WorkerContext context = createContext(startMonitor());
+    private final SimulatedDisk disk = new SimulatedDisk(1);
+    private final WorkerContext context = createContext(startMonitor(), disk);
     private final LocalCopy copy = new LocalCopy(0, context);
     private final LocalCopy otherOwners = createCopy(context.monitor());
     private final Changelog changelog =
@@ -47,6 +51,22 @@ class RetentionTest extends LocalCopyTestBase {
         runRetention();
 
         assertThat(copy.open().getLastCommit()).isNull();
+    }
+
+    /** All commits were written under the claim at offset 0. The holder of a later claim is still rebuilding the task. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void lowDiskDeletesACopyOnlyAfterACommitOfTheHolder(long claimOffset) {
+        continueAfterCommit(2);
+        context.diskSpace().addStateBytes(1L << 40);
+        disk.setCapacityBytes(1L << 30);
+
+        try (Retention retention = new Retention(copy, true, context)) {
+            scheduler.runFor(60_000);
+            advanceRetention(retention, claimOffset);
+        }
+
+        assertThat(copy.open().getLastCommit() == null).as("whether the copy is deleted").isEqualTo(claimOffset == 0);
     }
 
     /** The holder rebuilds the task from nothing, fails on a full disk, and tries again. */
@@ -237,9 +257,13 @@ class RetentionTest extends LocalCopyTestBase {
     }
 
     private void advanceRetention(Retention retention) {
+        advanceRetention(retention, 0);
+    }
+
+    private void advanceRetention(Retention retention, long claimOffset) {
         UUID id = new UUID(1, 1);
         TaskControl control = new TaskControl(
-                null, List.of(new Logged<>(new ControlRecord.Claim(0, id, id, new WorkerId(id, id), 0), 0)), null);
+                null, List.of(new Logged<>(new ControlRecord.Claim(0, id, id, new WorkerId(id, id), 0), claimOffset)), null);
         for (long elapsedMs = 0; elapsedMs < TIMEOUT_MS; elapsedMs++) {
             retention.advance(control, () -> changelog, host);
             scheduler.runFor(1);

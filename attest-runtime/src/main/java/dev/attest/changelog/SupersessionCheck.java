@@ -36,6 +36,11 @@ public final class SupersessionCheck implements AutoCloseable {
         chain = new ChainCheck(changelog.partition(), own);
     }
 
+    /** Returns whether the copy had usable state when this check began. Its store can be closed since. */
+    public boolean hasOwnCommit() {
+        return own != null;
+    }
+
     /** Returns the claim under which the changelog's last commit was written, or -1 without one, after {@link #poll} has ended. */
     public long getLastClaimOffset() {
         CommitHeader last = search.getLastCommit();

@@ -184,7 +184,7 @@ final class Retention implements AutoCloseable {
         boolean isReplaced = result == SupersessionCheck.Result.SUPERSEDED
                 && host.getNowMs() - holderChangeMs >= MIN_HOLD_MS
                 && (isExpired
-                        || copy.getLastCommit() == null
+                        || !check.hasOwnCommit()
                         || (holder != null && check.getLastClaimOffset() >= holder.offset()));
         close();
         nextEarlyCheckMs = host.getNowMs() + LOW_DISK_RETENTION_MS;
