@@ -105,11 +105,7 @@ abstract class LocalCopyTestBase {
         WorkerSettings settings = new WorkerSettings(
                 "app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST);
         StateDirectory directory = StateDirectories.open(
-                disk.mount(),
-                Path.of("/state"),
-                StoreOptions.forTests(),
-                Runnable::run,
-                scheduler.getRandom());
+                disk.mount(), Path.of("/state"), StoreOptions.forTests(), Runnable::run, scheduler.getRandom());
         PartitionMonitor partitionMonitor = new PartitionMonitor(log, () -> 0);
         return new WorkerContext(
                 settings,

@@ -1,8 +1,5 @@
 package dev.attest.task;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.attest.testkit.simulation.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -19,6 +16,7 @@ import dev.attest.protocol.Follower;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputPosition;
+import dev.attest.testkit.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +24,8 @@ import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy at commit 2 is no longer placed on its worker, and another worker holds the task. */
 class RetentionTest extends LocalCopyTestBase {
@@ -66,7 +66,9 @@ class RetentionTest extends LocalCopyTestBase {
             advanceRetention(retention, claimOffset);
         }
 
-        assertThat(copy.open().getLastCommit() == null).as("whether the copy is deleted").isEqualTo(claimOffset == 0);
+        assertThat(copy.open().getLastCommit() == null)
+                .as("whether the copy is deleted")
+                .isEqualTo(claimOffset == 0);
     }
 
     /** The holder rebuilds the task from nothing, fails on a full disk, and tries again. */
@@ -263,7 +265,9 @@ class RetentionTest extends LocalCopyTestBase {
     private void advanceRetention(Retention retention, long claimOffset) {
         UUID id = new UUID(1, 1);
         TaskControl control = new TaskControl(
-                null, List.of(new Logged<>(new ControlRecord.Claim(0, id, id, new WorkerId(id, id), 0), claimOffset)), null);
+                null,
+                List.of(new Logged<>(new ControlRecord.Claim(0, id, id, new WorkerId(id, id), 0), claimOffset)),
+                null);
         for (long elapsedMs = 0; elapsedMs < TIMEOUT_MS; elapsedMs++) {
             retention.advance(control, () -> changelog, host);
             scheduler.runFor(1);

@@ -100,7 +100,7 @@ public record ImportLedger(
     ImportLedger withMarkerOffset(long offset) {
         return offset <= Math.max(markerOffset, refusedOffset)
                 ? new ImportLedger(offset, -1, "", properties)
-                : new ImportLedger(offset, refusedOffset, refusal, properties);
+                : new ImportLedger(offset, refusedOffset, RefusalText.removeMerchant(refusal), properties);
     }
 
     ImportLedger withRefusal(long offset, String cause) {

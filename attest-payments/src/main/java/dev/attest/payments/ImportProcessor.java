@@ -263,20 +263,27 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
                 mirroredTotals.clearMark(key);
                 return;
             } catch (ArithmeticException e) {
-                cause = "adding it to " + current
-                        + " would overflow 64 bits. Correct the row, and run the import again";
+                cause =
+                        "adding it to the present total would overflow 64 bits. Correct the row, and run the import again";
             }
         }
         refuseTotal(key, cause);
     }
 
     private void refuseTotal(byte[] key, String cause) {
-        recordRefusal("the " + TotalKeys.decodeCurrency(key) + " total of merchant "
-                + new String(TotalKeys.decodeMerchant(key), StandardCharsets.UTF_8) + " was not applied: " + cause);
+        String currency = TotalKeys.decodeCurrency(key);
+        String merchant = new String(TotalKeys.decodeMerchant(key), StandardCharsets.UTF_8);
+        recordRefusal(
+                RefusalText.formatRefusal(currency, RefusalText.hashMerchant(merchant), cause),
+                RefusalText.formatRefusal(currency, merchant, cause));
     }
 
     private void recordRefusal(String cause) {
-        LOG.error("Import batch at offset {}: {}", batchOffset, cause);
+        recordRefusal(cause, cause);
+    }
+
+    private void recordRefusal(String cause, String loggedCause) {
+        LOG.error("Import batch at offset {}: {}", batchOffset, loggedCause);
         updateLedger(ledger -> ledger.withRefusal(batchOffset, cause));
     }
 

@@ -66,9 +66,7 @@ record ImportedTotal(@Nullable Total importedOpening, List<RestoredTotal> restor
                     + " Send a correction as a payment, or restore a backup that this release has written";
         }
         return importedOpening == null && streamRestoredOpenings().distinct().count() > 1
-                ? "two tasks of the backup have different opening balances, "
-                        + streamRestoredOpenings().toList()
-                        + ". Import the right one as a total, then import the backup again"
+                ? "two tasks of the backup have different opening balances. Import the right one as a total, then import the backup again"
                 : null;
     }
 

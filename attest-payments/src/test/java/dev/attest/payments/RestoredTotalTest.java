@@ -42,6 +42,14 @@ class RestoredTotalTest {
     }
 
     @Test
+    void nextImportRemovesTheMerchantFromARefusalOfAnEarlierRelease() {
+        ImportLedger ledger =
+                ImportLedger.decodeValue(null).withRefusal(1, "the EUR total of merchant acme was not applied: cause");
+
+        assertThat(ledger.withMarkerOffset(2).refusal()).contains("not applied").doesNotContain("acme");
+    }
+
+    @Test
     void differentOpeningBalancesAreRefusedUntilOneIsImported() {
         RestoredTotal corrected = new RestoredTotal(1, new Total(1_550, 3), new Total(1_500, 2), true);
         restoreTotal(new RestoredTotal(0, OPENING, OPENING, true));

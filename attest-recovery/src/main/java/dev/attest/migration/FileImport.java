@@ -1,6 +1,7 @@
 package dev.attest.migration;
 
 import dev.attest.config.ConfigurationException;
+import dev.attest.payments.RefusalText;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -173,6 +174,22 @@ final class FileImport {
             return ImportRun.File.computeChecksum(file).equals(checksum)
                     ? Optional.of(HexFormat.of().formatHex(digest.digest()))
                     : Optional.empty();
+        } catch (IOException | UncheckedIOException | InvalidRowException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the merchant of a total whose {@link RefusalText#hashMerchant} is {@code hash}, as far as {@code file} is readable. */
+    static Optional<String> findMerchant(Path file, String hash) {
+        try (RowReader reader = RowReader.open(file)) {
+            for (Map<Field, String> fields = new EnumMap<>(Field.class); reader.readRow(fields); fields.clear()) {
+                String merchant = fields.getOrDefault(Field.MERCHANT_ID, "");
+                if (fields.containsKey(Field.TOTAL_MINOR)
+                        && RefusalText.hashMerchant(merchant).equals(hash)) {
+                    return Optional.of(merchant);
+                }
+            }
+            return Optional.empty();
         } catch (IOException | UncheckedIOException | InvalidRowException e) {
             return Optional.empty();
         }

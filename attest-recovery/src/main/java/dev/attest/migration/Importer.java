@@ -4,6 +4,7 @@ import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.payments.ImportLedger;
+import dev.attest.payments.RefusalText;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import java.io.IOException;
@@ -280,15 +281,26 @@ public final class Importer {
     }
 
     /** Throws if a task has refused a batch at or after its element of {@code startOffsets}. */
-    private static void requireAppliedRows(List<ImportLedger> ledgers, long[] startOffsets) {
+    private void requireAppliedRows(List<ImportLedger> ledgers, long[] startOffsets) {
         List<String> refusals = IntStream.range(0, ledgers.size())
                 .filter(task -> ledgers.get(task).refusedOffset() >= startOffsets[task])
                 .mapToObj(task -> "In task " + task + ", " + ledgers.get(task).refusal())
                 .toList();
         if (!refusals.isEmpty()) {
-            throw new IllegalStateException(refusals.size()
-                    + " task(s) did not apply every row; the workers' logs name each. " + refusals.get(0));
+            throw new IllegalStateException(
+                    refusals.size() + " task(s) did not apply every row; the workers' logs name each. "
+                            + nameMerchant(refusals.get(0)));
         }
+    }
+
+    private String nameMerchant(String refusal) {
+        return RefusalText.findHash(refusal)
+                .flatMap(hash -> files.stream()
+                        .filter(filesWithTotals::contains)
+                        .flatMap(file -> FileImport.findMerchant(file, hash).stream())
+                        .findFirst()
+                        .map(merchant -> refusal.replace(hash, merchant)))
+                .orElse(refusal);
     }
 
     private void confirmImport(long importId, Map<String, String> properties) {

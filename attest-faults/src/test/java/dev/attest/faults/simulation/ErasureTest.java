@@ -280,6 +280,25 @@ class ErasureTest {
                 .doesNotContain("forgotten");
     }
 
+    @Test
+    void refusalOfATotalHasNeitherItsMerchantNorAnAmount() {
+        TestDriver driver = new TestDriver(Payments.createApplication(
+                PaymentSender.INPUT, PaymentSender.OUTPUT, PaymentSender.WINDOW, Partitioner.ANY));
+        driver.send(
+                Topic.of(PaymentSender.INPUT, Serdes.String(), Serdes.String()),
+                "forgotten",
+                new TotalsOracle.Payment("forgotten", "id", 987_654_321, 0).formatValue(),
+                Workload.START_TIME_MS);
+        driver.processInput();
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal("forgotten".getBytes(UTF_8), "EUR".getBytes(UTF_8), new Total(Long.MAX_VALUE, 1));
+        driver.send(Payments.IMPORTS, null, batch.toByteArray(), Workload.START_TIME_MS);
+
+        assertThat(driver.readCommitted(0, Payments::readImportLedger).refusal())
+                .contains("overflow")
+                .doesNotContain("forgotten", "987654321");
+    }
+
     private void eraseInAnIdlePaymentsTask() {
         createPayments(
                 2,
