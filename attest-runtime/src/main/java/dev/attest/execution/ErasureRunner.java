@@ -293,7 +293,8 @@ final class ErasureRunner implements ErasureQueue {
                         erasure.id(),
                         erasure.subjectHash(),
                         getPositions(),
-                        scope.getTime().getStreamTimeMs()),
+                        scope.getTime().getStreamTimeMs(),
+                        erasure.applicationId()),
                 /* isNew= */ true);
     }
 

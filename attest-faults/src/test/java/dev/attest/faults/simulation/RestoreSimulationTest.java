@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -387,6 +388,61 @@ class RestoreSimulationTest {
                 .last()
                 .asString()
                 .contains("\"total_minor\":" + (laterCount + 1) + ",");
+    }
+
+    /** Two erasures lie between payments of both partitions, and each command is killed at random steps. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void erasuresInAGrownInputOutlastKilledCommandsAndASecondRestore(long seed) {
+        fixture = new MigrationFixture(seed, directory);
+        exportFirstPayment();
+        fixture.cluster.addPartition("input");
+        fixture.scheduler.runFor(2_000);
+        for (int index = 1; index <= 8; index++) {
+            fixture.cluster.append(MigrationFixture.createPayment(
+                    new TopicPartition("input", index % 2), "m", "p" + index, 1, START_MS + 9_000 - 1_000L * index));
+            assertThat(fixture.readResults("output", 1 + index)).hasSize(1 + index);
+            if (index % 3 == 0) {
+                old.eraseMerchant("m");
+            }
+        }
+        old.killWorker();
+        fixture.enableKills();
+
+        Job first = restoreBackup("first", "output");
+        cutOver(first, null);
+        sendPayment("next", 1, START_MS);
+        assertThat(fixture.readResults("output", 10)).last().asString().contains("\"total_minor\":3,");
+        first.eraseMerchant("m");
+        first.killWorker();
+        cutOver(restoreBackup("second", "output"), null);
+        sendPayment("last", 1, START_MS);
+
+        assertThat(fixture.readResults("output", 11))
+                .hasSize(11)
+                .last()
+                .asString()
+                .contains("\"total_minor\":1,");
+    }
+
+    @Test
+    void moveToMoreTasksRepeatsAnErasureInTheMerchantsTask() {
+        exportFirstPayment();
+        old.eraseMerchant("m");
+        old.killWorker();
+        Job moved = fixture.new Job("moved", "second-input", "second-output", 3, true);
+        moved.importBackup(backup);
+
+        fixture.runCommand(MigrationFixture.createCutover(
+                new CutoverRequest(moved.id, moved.input, null, null, true, false, Set.of(), Set.of()), null));
+        fixture.cluster.append(MigrationFixture.createPayment(
+                new TopicPartition("second-input", Utils.toPositive(Utils.murmur2("m".getBytes(UTF_8))) % 3),
+                "m",
+                "next",
+                1,
+                START_MS));
+
+        assertThat(fixture.readResults("second-output", 1).get(0)).contains("\"total_minor\":1,");
     }
 
     @Test
