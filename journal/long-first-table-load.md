@@ -16,4 +16,4 @@ A reload compares a store with its topic, so it needs `materialize` and a single
 
 This restarts at the first gap, since the next row can emit. So it helps after an outage. A load that is itself longer than the retention repeats, at most every 10 s, with a stall that names the setting.
 
-**Open.** A load still halts if another call has run or a record was emitted, which no reload can undo. It also halts in a job with a windowed set, which has no deletion; with an ordered stage, whose watermarks would have to be withdrawn; or with an applied erasure, which the second load would undo.
+**Open.** A load still halts if another call has run or a record was emitted, which no reload can undo. It also halts once a table has written a windowed set, which has no deletion (at first any such set prevented the restart, although one that was never written has no state, not even a time); in a job with an ordered stage, whose watermarks would have to be withdrawn; or with an applied erasure, which the second load would undo.

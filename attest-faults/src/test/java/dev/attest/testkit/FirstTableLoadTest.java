@@ -42,6 +42,9 @@ class FirstTableLoadTest {
     private static final KeyValueSpec<String, String> TABLE =
             KeyValueSpec.of("table", Serdes.String(), Serdes.String());
 
+    private static final WindowedSetSpec<String, String> SEEN =
+            WindowedSetSpec.of("seen", Serdes.String(), Serdes.String(), Duration.ofDays(1));
+
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedCluster cluster = new SimulatedCluster(scheduler);
     private final SimulatedDisk disk = new SimulatedDisk(1);
@@ -248,10 +251,26 @@ class FirstTableLoadTest {
     }
 
     @Test
-    @KnownBug("delete.retention.ms")
     void firstLoadOfACustomTableBesideAWindowedSetCausesNoHalt() {
-        createTopics(createCustomTableBuilder()
-                .addStore(WindowedSetSpec.of("seen", Serdes.String(), Serdes.String(), Duration.ofDays(1))));
+        createTopics(addJoin(createCustomTableBuilder().addStore(SEEN)));
+        interruptLoad();
+        resumeLoad();
+        cluster.append(createEvent(1));
+        scheduler.runFor(15_000);
+
+        assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
+        assertThat(readResults()).containsExactly("[kept]");
+    }
+
+    @Test
+    @KnownBug("delete.retention.ms")
+    void firstLoadOfATableThatWritesAWindowedSetCausesNoHalt() {
+        createTopics(Application.builder()
+                .addStore(SEEN)
+                .addInput(
+                        ROWS_TOPIC,
+                        Processors.declareTable(
+                                task -> record -> task.getWindowedSet(SEEN).add(record.requireKey(), ""))));
         interruptLoad();
         resumeLoad();
 

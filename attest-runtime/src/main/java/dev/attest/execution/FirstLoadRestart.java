@@ -42,6 +42,7 @@ final class FirstLoadRestart {
 
     private final List<InputRunner<?, ?>> inputs;
     private final List<InputRunner<?, ?>> tables;
+    private final List<String> setNames;
     private final TaskScope scope;
     private final ExecutionContext context;
     private final long startMs;
@@ -73,11 +74,14 @@ final class FirstLoadRestart {
                 .filter(store -> store.kind() == StoreDefinition.Kind.KEY_VALUE
                         && (!store.isInternal() || store.equals(RowHistory.STORE)))
                 .forEach(store -> unclearedStores.add(store.name()));
-        // A windowed set has no deletion, and a table that is read again would undo an erasure.
+        setNames = definitions.stream()
+                .filter(store -> store.kind() != StoreDefinition.Kind.KEY_VALUE)
+                .map(StoreDefinition::name)
+                .toList();
+        // A table that is read again would undo an erasure.
         boolean canRestart = !tables.isEmpty()
                 && !isOrdered
                 && scope.findTombstones() == null
-                && definitions.stream().allMatch(store -> store.kind() == StoreDefinition.Kind.KEY_VALUE)
                 && context.queries().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4);
         if (!canRestart && !isClearing()) {
             loads = null;
@@ -110,7 +114,12 @@ final class FirstLoadRestart {
                 .filter(input -> input.getQueue().getFreshness().getLoad().hasFailedAtGap())
                 .findFirst()
                 .orElse(null);
-        if (loads == null || table == null || scope.getOutputs().hasRecords()) {
+        // A windowed set has no deletion.
+        if (loads == null
+                || table == null
+                || scope.getOutputs().hasRecords()
+                || !setNames.stream()
+                        .allMatch(name -> context.state().getWindowedSet(name).isUnused())) {
             return false;
         }
         LOGGER.warn("Task {}: loading its tables again. {}", context.partition(), cause.getMessage());
