@@ -856,9 +856,11 @@ class StateContextTest {
 
     @Test
     void snapshotFollowsALongerWindow() throws IOException {
-        bucket.setSettings(process -> new SnapshotSettings(Region.STORE, false, 3_600_000, FailoverRun.RETENTION_MS));
+        bucket.setSettings(process ->
+                new SnapshotSettings(Region.STORE, false, FailoverRun.RETENTION_MS, FailoverRun.RETENTION_MS));
         first.runVersion(SHORT_WINDOW);
         first.runVersion(LONG_WINDOW);
+        first.runFor(10_000);
 
         assertThat(bucket.listTasks()
                         .get(0)
