@@ -10,4 +10,6 @@
 
 **Test.** `RewiredStepsTest#storeCanCrossOnlyAStageThatGetsAnotherName`: three moves, each with the way on.
 
-**Limit.** Routes come from `uses`, which the DSL declares. An output has no routes, because unrelated branches write to one topic, so a stateless step that moves across a remaining stage is not checked.
+**The same mistake elsewhere.** A stateless step that moves across such a stage loses or repeats its output in the same way, so outputs have routes too (`#outputCannotCrossAStageThatStays`). The first version of that check refused renamed windows that start to combine, which is another refusal's way on. It now skips a version that replaces a store.
+
+**Limit.** Routes come from `uses`, which the DSL declares.

@@ -11,7 +11,7 @@
 | Case | The other history, which must not halt |
 | --- | --- |
 | The producers disagree among a task's first keys: 40 with 2 tasks, 4 with 1,024 | One custom partitioner. A task sees only its own keys, and both histories contradict every hash. The [candidate set](unlearned-partitioner.md) would halt both |
-| A key-value store, timers or windows in a job with a stage | A partial aggregate before the stage, such as the DSL's combiner, or a read of a global table. Both rightly have a key in every task |
+| A key-value store, timers or windows of the processor API, in a job with a stage | A partial aggregate before the stage, or a read of a global table. Both rightly have a key in every task. The DSL says which of its stores are such |
 
 `checkPartitioning` decides both, because the job then states its partitioner and its store.
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param layout how the step arranges the entries, or empty if it stores plain values. It can never change
  * @param tableInput the input whose latest rows the store holds, or null
  * @param origins the inputs whose records it holds, if no other store may take those over in exchange for its own
+ * @param isPartitioned whether each of its keys must be in one task, unlike those of partial aggregates and of a global table
  */
 public record StoreDescription(
         String name,
@@ -22,4 +23,5 @@ public record StoreDescription(
         Serde<?> valueSerde,
         String layout,
         @Nullable Topic<?, ?> tableInput,
-        List<Topic<?, ?>> origins) {}
+        List<Topic<?, ?>> origins,
+        boolean isPartitioned) {}

@@ -153,7 +153,15 @@ final class Graph {
 
     /** Records what the entries of {@code store} mean. The texts are stored, so they must be the same in every release. */
     void describeStore(StoreSpec store, String operation, Serde<?> keySerde, Serde<?> valueSerde, String layout) {
-        describeStore(new StoreDescription(store.name(), operation, keySerde, valueSerde, layout, null, List.of()));
+        describeStore(new StoreDescription(
+                store.name(),
+                operation,
+                keySerde,
+                valueSerde,
+                layout,
+                null,
+                List.of(),
+                !layout.equals(TimeWindowing.COMBINER_LAYOUT)));
     }
 
     void describeStore(StoreDescription description) {
@@ -162,8 +170,8 @@ final class Graph {
 
     /** Records that {@code store} has the latest rows of {@code input}. */
     void describeTable(StoreSpec store, Topic<?, ?> input) {
-        descriptions.add(
-                new StoreDescription(store.name(), "", input.keySerde(), input.valueSerde(), "", input, List.of()));
+        descriptions.add(new StoreDescription(
+                store.name(), "", input.keySerde(), input.valueSerde(), "", input, List.of(), !isBroadcast(input)));
     }
 
     void addOutput(String label, Topic<?, ?> topic, Partitioning partitioning) {
@@ -193,6 +201,11 @@ final class Graph {
                 .mapToLong(Shape::computeTotalDelayMs)
                 .max()
                 .orElse(0);
+    }
+
+    private boolean isBroadcast(Topic<?, ?> topic) {
+        Output output = outputs.get(identifyTopic(topic));
+        return output != null && output.partitioning() == Partitioning.BROADCAST;
     }
 
     boolean isOutput(Topic<?, ?> topic) {

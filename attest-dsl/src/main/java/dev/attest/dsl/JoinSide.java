@@ -62,7 +62,8 @@ final class JoinSide<K, V> {
                 valueSerde,
                 "records that match for " + afterMs + " ms with a grace period of " + graceMs + " ms",
                 null,
-                origins));
+                origins,
+                true));
         keySpec = graph.addStore(label, () -> KeyValueSpec.of(name + "-keys", keySerde, KEY_STATES));
         timerSpec = graph.addStore(label, () -> TimerSpec.of(name + "-timers-" + delayMs, keySerde));
     }

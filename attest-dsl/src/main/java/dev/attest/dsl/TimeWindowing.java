@@ -8,6 +8,8 @@ import java.util.function.BinaryOperator;
 
 /** Tumbling and hopping windows, as a {@link WindowStore}. */
 record TimeWindowing(TimeWindows windows) implements Windowing {
+    static final String COMBINER_LAYOUT = "the windows of a combiner";
+
     /** A combiner sends a larger aggregate at once and begins another, so that each fits in a record of its stage. */
     private static final int MAX_PARTIAL_BYTES = 128 << 10;
 
@@ -34,7 +36,7 @@ record TimeWindowing(TimeWindows windows) implements Windowing {
                 merger,
                 aggregation.serde());
         // A handler's record precedes the receiver's handlers of the same time, so the grace period need not grow.
-        KStream<K, A> partials = addWindows(combiner, graceMs, "the windows of a combiner", MAX_PARTIAL_BYTES)
+        KStream<K, A> partials = addWindows(combiner, graceMs, COMBINER_LAYOUT, MAX_PARTIAL_BYTES)
                 .toStream()
                 .addStage(label, name + "-partials");
         Update<K, A, A> merge =

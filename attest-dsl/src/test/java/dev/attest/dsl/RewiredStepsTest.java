@@ -17,6 +17,7 @@ import dev.attest.testkit.TestDriver;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.serialization.Serde;
@@ -177,6 +178,24 @@ class RewiredStepsTest {
         assertThatThrownBy(() -> deploy(defineJoin(false, false, true)))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContainingAll("'pairs-left'", "'pairs-right'", "Keep the sides");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outputCannotCrossAStageThatStays(boolean wasStaged) {
+        Function<Boolean, ApplicationBuilder> versions = isStaged -> {
+            StreamsBuilder job = new StreamsBuilder();
+            KStream<String, String> input = job.stream(INPUT);
+            KStream<String, String> staged = input.repartition("stage");
+            var unused = staged.count("counts");
+            (isStaged ? staged : input).to(OTHER);
+            return job.toApplicationBuilder();
+        };
+        start(versions.apply(wasStaged));
+
+        assertThatThrownBy(() -> deploy(versions.apply(!wasStaged)))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("writes topic other across stage test-stage");
     }
 
     /** Another step keeps the stage {@code stageName}. */

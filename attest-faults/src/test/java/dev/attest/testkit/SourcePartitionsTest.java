@@ -145,6 +145,39 @@ class SourcePartitionsTest {
     }
 
     @Test
+    void strayKeyHaltsAtAStepOfTheDslBeforeAStage() {
+        builder.stream(INPUT)
+                .count("counts")
+                .toStream()
+                .repartition("stage")
+                .mapValues(String::valueOf)
+                .to(OUTPUT);
+
+        assertThatThrownBy(sendStrayKey(builder.build(), Partitioner.MURMUR2)::processInput)
+                .hasMessageContaining("second state");
+    }
+
+    @Test
+    void strayKeyMayReadAGlobalTableAndHaveAPartialAggregate() {
+        KStream<String, String> stream = builder.stream(INPUT);
+        stream.leftJoin(
+                        "lookup",
+                        builder.globalTable(SimulatedJob.createTopic("rows")),
+                        (key, value) -> key,
+                        (value, row) -> value)
+                .to(OUTPUT);
+        stream.selectKey((key, value) -> key)
+                .withKeySerde(Serdes.String())
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(10), ZERO))
+                .count("combined")
+                .toStream()
+                .foreach((key, count) -> {});
+
+        assertThat(sendStrayKey(builder.build(), Partitioner.MURMUR2).readOutput(OUTPUT))
+                .hasSize(KEY_COUNT + 1);
+    }
+
+    @Test
     void strayKeyIsHarmlessIfTheStateHasOtherKeys() {
         builder.stream(INPUT)
                 .keyBy("by-value", value -> value, Serdes.String())

@@ -23,6 +23,7 @@ final class SemanticsCheck {
         return Stream.<Stream<@Nullable String>>of(
                         own.tables().stream().map(table -> findTableConflict(agreed, table)),
                         agreed.stores().values().stream().map(store -> findStoreConflict(agreed, next, store)),
+                        own.outputRoutes().keySet().stream().map(topic -> findOutputConflict(agreed, next, topic)),
                         own.deferredWindows().stream()
                                 .filter(name -> agreed.semantics() == null
                                         && agreed.stores().containsKey(name))
@@ -89,7 +90,32 @@ final class SemanticsCheck {
         String name = Retirements.getBaseName(store.name());
         String conflict = own.findConflict(name, previous);
         conflict = conflict != null ? conflict : findExchange(agreed, next, store);
-        return conflict != null ? conflict : findCrossedStage(agreed, next, name, previous, own);
+        String stage = findCrossedStage(agreed, next, previous.routes(), own.routes());
+        return conflict != null || stage == null
+                ? conflict
+                : describeCrossing("store '" + name + "'", stage)
+                        + ". Or give the step another name, and declare dropStore(\"" + name + "\")";
+    }
+
+    /** A version that replaces a store replaces a step, whose results can rightly take another route. */
+    private static @Nullable String findOutputConflict(Definition agreed, Definition next, String topic) {
+        if (!agreed.stores().values().stream().allMatch(next::hasStore)
+                && !next.stores().values().stream().allMatch(agreed::hasStore)) {
+            return null;
+        }
+        String stage = findCrossedStage(agreed, next, listOutputRoutes(agreed, topic), listOutputRoutes(next, topic));
+        return stage == null ? null : describeCrossing("a step that writes topic " + topic, stage);
+    }
+
+    private static List<Semantics.Route> listOutputRoutes(Definition definition, String topic) {
+        Semantics semantics = definition.semantics();
+        return semantics == null ? List.of() : semantics.outputRoutes().getOrDefault(topic, List.of());
+    }
+
+    private static String describeCrossing(String subject, String stage) {
+        return "this worker moves " + subject + " across stage " + stage
+                + ", whose records it would then miss or get twice. Give the"
+                + " stage another name and drop the former one, which empties it";
     }
 
     /** Finds a store with which {@code store} has exchanged its inputs, as the sides of a join can. */
@@ -120,15 +146,13 @@ final class SemanticsCheck {
         return described == null ? List.of() : described.origins();
     }
 
-    /** An added stage is empty at the switch, and a removed one is drained. Any other has records that the store would miss or get twice. */
+    /** An added stage is empty at the switch, and a removed one is drained. Any other can have waiting records. */
     private static @Nullable String findCrossedStage(
-            Definition agreed, Definition next, String name, Semantics.Store previous, Semantics.Store own) {
-        for (String source : previous.routes().stream()
-                .map(Semantics.Route::source)
-                .distinct()
-                .toList()) {
-            List<Semantics.Route> former = previous.listRoutes(source);
-            List<Semantics.Route> current = own.listRoutes(source);
+            Definition agreed, Definition next, List<Semantics.Route> previous, List<Semantics.Route> own) {
+        for (String source :
+                previous.stream().map(Semantics.Route::source).distinct().toList()) {
+            List<Semantics.Route> former = selectRoutes(previous, source);
+            List<Semantics.Route> current = selectRoutes(own, source);
             // A further or a removed branch moves nothing.
             if (former.containsAll(current) || current.containsAll(former)) {
                 continue;
@@ -137,14 +161,15 @@ final class SemanticsCheck {
                 if (agreed.isInput(stage)
                         && next.isInput(stage)
                         && passesStage(former, stage) != passesStage(current, stage)) {
-                    return ("this worker moves store '%s' across stage %s, whose records it would then miss or get twice. Give the stage"
-                                    + " another name and drop the former one, which empties it. Or give the step another name, and"
-                                    + " declare dropStore(\"%1$s\")")
-                            .formatted(name, stage);
+                    return stage;
                 }
             }
         }
         return null;
+    }
+
+    private static List<Semantics.Route> selectRoutes(List<Semantics.Route> routes, String source) {
+        return routes.stream().filter(route -> route.source().equals(source)).toList();
     }
 
     private static boolean passesStage(List<Semantics.Route> routes, String stage) {

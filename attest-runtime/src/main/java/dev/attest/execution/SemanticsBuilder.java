@@ -70,10 +70,36 @@ final class SemanticsBuilder {
                 delaysMs,
                 stores,
                 List.copyOf(tables),
+                listOutputRoutes(),
                 MigrationSwitch.selectDeferred(application.lifecycle().migrations()).stream()
                         .map(migration -> StoreLayout.getName(migration.former()))
                         .sorted()
                         .toList());
+    }
+
+    private SortedMap<String, List<Semantics.Route>> listOutputRoutes() {
+        SortedMap<String, List<Semantics.Route>> routes = new TreeMap<>();
+        for (Application.OutputBinding output : application.outputs()) {
+            List<Semantics.Route> own = listRoutes(application.inputs().stream()
+                    .filter(input -> declaresWrite(input, output.topic()))
+                    .toList());
+
+            if (!own.isEmpty()
+                    && application.inputs().stream().noneMatch(input -> isSameTopic(input.topic(), output.topic()))
+                    && application.inputs().stream().anyMatch(application::isStage)) {
+                routes.put(output.topic().resolveName(applicationId), own);
+            }
+        }
+        return routes;
+    }
+
+    private List<Semantics.Route> listRoutes(List<Application.InputBinding<?, ?>> users) {
+        return new Routes(application, applicationId, this::declaresWrite).listRoutes(users);
+    }
+
+    private boolean declaresWrite(Application.InputBinding<?, ?> input, Topic<?, ?> output) {
+        return collectUses(input).stream()
+                .anyMatch(used -> used instanceof Topic<?, ?> topic && isSameTopic(topic, output));
     }
 
     private StoreDescription describeStore(StoreSpec spec) {
@@ -94,7 +120,7 @@ final class SemanticsBuilder {
         } else {
             serdes = List.of(((TimerSpec<?>) spec).keySerde(), Serdes.Void());
         }
-        return new StoreDescription(spec.name(), "", serdes.get(0), serdes.get(1), "", null, List.of());
+        return new StoreDescription(spec.name(), "", serdes.get(0), serdes.get(1), "", null, List.of(), false);
     }
 
     private Semantics.Store createStore(StoreDescription description, Serde<?> valueSerde) {
@@ -120,7 +146,7 @@ final class SemanticsBuilder {
                         .sorted()
                         .toList(),
                 users.stream().anyMatch(application::isStage),
-                new StoreRoutes(application, applicationId, this::collectUses).listRoutes(users),
+                listRoutes(users),
                 description.origins().stream()
                         .map(topic -> topic.resolveName(applicationId))
                         .sorted()
@@ -162,10 +188,7 @@ final class SemanticsBuilder {
 
     private List<String> listWritingSources(Application.InputBinding<?, ?> stage) {
         return application.inputs().stream()
-                .filter(input -> !application.isStage(input)
-                        && collectUses(input).stream()
-                                .anyMatch(
-                                        used -> used instanceof Topic<?, ?> topic && isSameTopic(topic, stage.topic())))
+                .filter(input -> !application.isStage(input) && declaresWrite(input, stage.topic()))
                 .map(input -> input.topic().resolveName(applicationId))
                 .toList();
     }

@@ -362,6 +362,9 @@ final class TaskScope implements TaskContext {
     /** A job with a stage can keep a key in several tasks, as a partial aggregate or as a row of a global table. A set is neither. */
     boolean hasStateInOneTask(String storeNode) {
         return application.inputs().stream().noneMatch(application::isStage)
+                || application.lifecycle().descriptions().stream()
+                        .anyMatch(store -> store.isPartitioned()
+                                && EventTimeState.nameStore(store.name()).equals(storeNode))
                 || windowedSets.stream()
                         .anyMatch(set -> EventTimeState.nameStore(set.name()).equals(storeNode));
     }

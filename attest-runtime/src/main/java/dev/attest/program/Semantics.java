@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param handlerDelaysMs by store, if it has ordered stages, in which all tasks switch to other delays together
  * @param stores how the application reads each store, under the name in its definition, and each former store that it migrates
+ * @param outputRoutes by each output that is no stage, the declared ways on which records reach it
  * @param deferredWindows the former stores whose migration needs a time that all tasks agree on
  */
 public record Semantics(
@@ -16,6 +17,7 @@ public record Semantics(
         SortedMap<String, Long> handlerDelaysMs,
         SortedMap<String, Store> stores,
         List<Table> tables,
+        SortedMap<String, List<Route>> outputRoutes,
         List<String> deferredWindows) {
     /**
      * The meaning of one store's entries.
@@ -52,12 +54,6 @@ public record Semantics(
                             + " acceptStoreFormat(\"%1$s\", \"%2$s\"). Otherwise convert the values with a migration, or"
                             + " use a store with another name and declare dropStore(\"%1$s\")")
                     .formatted(name, previous.format, format);
-        }
-
-        public List<Route> listRoutes(String source) {
-            return routes.stream()
-                    .filter(route -> route.source().equals(source))
-                    .toList();
         }
 
         public boolean hasDeclaredUser() {

@@ -1,19 +1,19 @@
 package dev.attest.execution;
 
 import dev.attest.api.Application;
-import dev.attest.api.Resource;
 import dev.attest.api.Topic;
 import dev.attest.program.Semantics;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
-/** Finds the stages that records pass from each source to the inputs that use a store, as far as the application declares them. */
-record StoreRoutes(
-        Application application, String applicationId, Function<Application.InputBinding<?, ?>, Set<Resource>> uses) {
+/** Finds the stages that records pass from each source to some inputs, as far as the application declares them. */
+record Routes(
+        Application application,
+        String applicationId,
+        BiPredicate<Application.InputBinding<?, ?>, Topic<?, ?>> declaresWrite) {
     List<Semantics.Route> listRoutes(List<Application.InputBinding<?, ?>> users) {
         return users.stream()
                 .flatMap(user -> streamRoutes(user, List.of()))
@@ -32,9 +32,7 @@ record StoreRoutes(
         List<String> stages = new ArrayList<>(laterStages);
         stages.add(0, topic);
         return application.inputs().stream()
-                .filter(writer -> uses.apply(writer).stream()
-                        .anyMatch(used -> used instanceof Topic<?, ?> written
-                                && written.resolveName(applicationId).equals(topic)))
+                .filter(writer -> declaresWrite.test(writer, input.topic()))
                 .flatMap(writer -> streamRoutes(writer, List.copyOf(stages)));
     }
 }
