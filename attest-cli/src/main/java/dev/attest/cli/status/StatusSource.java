@@ -12,13 +12,16 @@ import dev.attest.placement.ClusterStatus;
 import dev.attest.placement.ClusterStatusReader;
 import dev.attest.recovery.RunningWorkerCheck;
 import dev.attest.runtime.BlockingScheduling;
+import dev.attest.runtime.Clock;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -27,7 +30,8 @@ import org.apache.kafka.common.errors.AuthorizationException;
 
 /** Reads an application's status from Kafka. Only {@link #readCheckedStatus} writes. */
 public final class StatusSource implements AutoCloseable {
-    private static final long PROBE_TIMEOUT_MS = 3_000;
+    private static final long PROBE_TIMEOUT_MS = 10_000;
+    private static final long MAX_PROMPT_PROBE_MS = 500;
 
     private final String applicationId;
     private final Log log;
@@ -107,18 +111,23 @@ public final class StatusSource implements AutoCloseable {
             return status;
         }
         TopicPartition heartbeats = Topics.createInternal(applicationId).getHeartbeat();
-        return log.append(heartbeats, null, null)
-                .thenApply(offset -> status)
-                .exceptionally(failure -> Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                                .anyMatch(AuthorizationException.class::isInstance)
-                        ? status
-                        : status.withHiddenHeartbeats(Futures.describeError(Futures.unwrapCause(failure))))
-                .completeOnTimeout(
-                        status.withHiddenHeartbeats(
-                                heartbeats + " has not confirmed a write within " + PROBE_TIMEOUT_MS + " ms"),
-                        PROBE_TIMEOUT_MS,
-                        TimeUnit.MILLISECONDS)
-                .join();
+        long startMs = Clock.SYSTEM.getMonotonicMs();
+        try {
+            log.append(heartbeats, null, null)
+                    .orTimeout(PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                    .anyMatch(AuthorizationException.class::isInstance)) {
+                return status;
+            }
+            return status.withHiddenHeartbeats(
+                    e.getCause() instanceof TimeoutException
+                            ? heartbeats + " has not confirmed one within " + PROBE_TIMEOUT_MS + " ms"
+                            : Futures.describeError(Futures.unwrapCause(e)));
+        }
+        // What has delayed the record can have hidden heartbeats until now.
+        return Clock.SYSTEM.getMonotonicMs() - startMs > MAX_PROMPT_PROBE_MS ? readStatus() : status;
     }
 
     /** Polls until the application exists and its status satisfies {@code condition}. */
