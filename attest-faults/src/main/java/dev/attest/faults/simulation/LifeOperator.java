@@ -29,15 +29,18 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the commands of a {@link LifeSimulation} in one region, follows the manual at each refusal, and tells the model of each loss. */
-record LifeOperator(LifeRegion region, LifeJob job) {
+record LifeOperator(
+        LifeRegion region, LifeJob job, @Nullable LifeImports imports) {
     private static final Duration TIMEOUT = Duration.ofMillis(LifeRegion.TIMEOUT_MS);
     private static final int MAX_ATTEMPT_COUNT = 8;
 
     /** These losses are possible as far as the command can know. The run has none of them, so the results must stay exact. */
     private static final List<String> WARNINGS = List.of(
             "has had an election",
+            "on this cluster are not applied to the snapshot",
             "does not extend the consumer group's",
             "lack the timestamps of their input",
             "has no result. If it was recreated",
@@ -115,17 +118,44 @@ record LifeOperator(LifeRegion region, LifeJob job) {
 
     /** Runs {@code attest recover apply} on each disk and then without one, and starts the workers. */
     void recoverDisks() {
+        recoverDisks(MAX_ATTEMPT_COUNT);
+    }
+
+    private void recoverDisks(int attemptCount) {
         try {
             getRunner().recoverDisks(new ArrayList<>(region.listDisks()), this::acceptPlan, this::omitsDisk);
             runCommand("resume", (process, recovery) -> recovery.resumeTasks());
             region.startWorkers();
         } catch (RefusalException e) {
+            if (attemptCount > 1 && upgradeWorkers(String.valueOf(e.getMessage()))) {
+                region.stopWorkersGracefully();
+                recoverDisks(attemptCount - 1);
+                return;
+            }
             if (!String.valueOf(e.getMessage()).contains("attest restore")) {
                 throw e;
             }
             noteWayOn("restore instead of recover", String.valueOf(e.getMessage()));
             restoreInPlace();
         }
+    }
+
+    /** Restarts the workers with the latest feature level if {@code refusal} advises that. */
+    private boolean upgradeWorkers(String refusal) {
+        if (!refusal.contains("needs feature level 5")) {
+            return false;
+        }
+        noteWayOn("an upgrade", refusal);
+        region.stopWorkers();
+        region.runFor(Math.max(
+                0,
+                region.environment.scenario().faultPeriodMs() / 3
+                        - region.environment.scheduler().getMonotonicMs()));
+        region.startWorkers();
+        region.runFor(10_000);
+        ChangingJobRun.removeAbsentWorkers(region.environment, region.fleet);
+        region.runFor(1_000);
+        return true;
     }
 
     /** A waiting region's disk can have a copy from before the failover, with that region's own definitions. */
@@ -149,7 +179,15 @@ record LifeOperator(LifeRegion region, LifeJob job) {
         restoreTasks(/* isFailover= */ false);
     }
 
-    void restoreTasks(boolean isFailover) {
+    void failOver() {
+        region.failoverCount++;
+        if (imports != null) {
+            imports.doubtRecentImports();
+        }
+        restoreTasks(/* isFailover= */ true);
+    }
+
+    private void restoreTasks(boolean isFailover) {
         for (int attempt = 1; ; attempt++) {
             try {
                 runCommand("restore", (process, recovery) -> region.restoreTasks(process, recovery, isFailover));
@@ -167,10 +205,12 @@ record LifeOperator(LifeRegion region, LifeJob job) {
                     region.runFor(10_000);
                     continue;
                 }
+                if (attempt < MAX_ATTEMPT_COUNT && upgradeWorkers(refusal)) {
+                    continue;
+                }
                 if (!isFailover && refusal.contains("--source-stopped") && !region.heldInputs.isEmpty()) {
                     noteWayOn("the failover again, because this region has no snapshot", refusal);
-                    region.failoverCount++;
-                    restoreTasks(/* isFailover= */ true);
+                    failOver();
                     return;
                 }
                 if (attempt == MAX_ATTEMPT_COUNT

@@ -110,11 +110,12 @@ final class LifeSimulation {
         recorder = new Recorder(scheduler, coverage, trace);
         taskCount = scheduler.drawElement(List.of(1, 1, 2, 3));
         Scenario scenario = Scenario.drawForRegions(
-                scheduler,
-                taskCount,
-                scheduler.drawElement(List.of(1, 2, 2, 3)),
-                scheduler.drawElement(List.of(300L, 3_000L)),
-                FeatureLevel.LATEST);
+                        scheduler,
+                        taskCount,
+                        scheduler.drawElement(List.of(1, 2, 2, 3)),
+                        scheduler.drawElement(List.of(300L, 3_000L)),
+                        scheduler.drawChance(0.2) ? FeatureLevel.LEVEL_4 : FeatureLevel.LATEST)
+                .withUpgradeTime(scheduler.getRandom().nextLong(10_000, 60_000));
         template = new Environment(
                 scheduler, scenario, new SimulatedCluster(scheduler), new PaymentsWorkload(scheduler, 1), recorder);
         double faultProbability = scheduler.drawElement(List.of(0.0, 0.3, 0.7));
@@ -183,11 +184,14 @@ final class LifeSimulation {
     }
 
     private LifeOperator getOperator() {
-        return new LifeOperator(region, job);
+        return new LifeOperator(region, job, imports);
     }
 
     private void startApplication() {
         noteStep(imports == null ? "library job" : "payments job");
+        if (template.scenario().settings().maxFeatureLevel() != FeatureLevel.LATEST) {
+            noteStep("feature level 4 until a later restart");
+        }
         if (hasStartPosition) {
             noteStep("start position");
             // An ID that recurs in every window before the start is a known issue.
@@ -463,16 +467,25 @@ final class LifeSimulation {
         boolean isRestore = losesChangelog && (losesDisks || scheduler.drawChance(0.3));
         noteStep("lost " + (!losesChangelog ? "control topic" : losesControl ? "topics" : "changelog")
                 + (losesDisks ? " and disks" : "") + (isRestore ? ", restore" : ", recover"));
-        stopWorkers();
-        region.runFor(MARKER_DELAY_MS);
-        checkResults();
+        boolean areWorkersRunning = scheduler.drawChance(0.4);
+        if (areWorkersRunning) {
+            noteStep("under running workers");
+        } else {
+            stopWorkers();
+        }
         startLoad(Set.of());
+        region.runFor(MARKER_DELAY_MS);
         if (losesChangelog) {
             region.createTopic(topics.getChangelog());
         }
         if (losesControl) {
             region.createTopic(topics.getControl().topic());
         }
+        if (areWorkersRunning) {
+            region.runFor(scheduler.drawLogUniform(10_000));
+            stopWorkers();
+        }
+        checkResults();
         if (losesDisks) {
             region.listMachines().forEach(region::loseDisk);
         }
@@ -491,12 +504,15 @@ final class LifeSimulation {
         stopWorkers();
         region.refusals.forEach(refusal -> recorder.note("life: worker refused before a recovery", refusal));
         region.refusals.clear();
+        int failoverCount = region.failoverCount;
         if (isRestore) {
             getOperator().restoreInPlace();
         } else {
             getOperator().recoverDisks();
         }
-        if (scheduler.drawChance(0.5)) {
+        if (region.failoverCount > failoverCount) {
+            endFailover();
+        } else if (scheduler.drawChance(0.5)) {
             waitForResults();
         }
     }
@@ -575,17 +591,18 @@ final class LifeSimulation {
             }
         }
         formerClusterIds.add(region.getCluster().describeTopics(List.of()).clusterId());
-        target.failoverCount = region.failoverCount + 1;
+        target.failoverCount = region.failoverCount;
         region = target;
         waitingRegion = null;
         region.runFor(scheduler.getRandom().nextLong(3_000, 10_000));
-        if (imports != null) {
-            imports.doubtRecentImports();
-        }
         region.isMirrorFirst = scheduler.drawChance(0.5);
         startLoad(Set.of());
         region.startFaults(faults);
-        getOperator().restoreTasks(/* isFailover= */ true);
+        getOperator().failOver();
+        endFailover();
+    }
+
+    private void endFailover() {
         waitForResults();
         markMirrorMinimum();
         if (imports != null) {

@@ -95,6 +95,30 @@ record Scenario(
                 null);
     }
 
+    /** Returns this scenario with the upgrade of {@link #createSettings} at {@code timeMs}. */
+    Scenario withUpgradeTime(long timeMs) {
+        return new Scenario(
+                taskCount,
+                workerCount,
+                zoneCount,
+                settings,
+                storeOptions,
+                maxRecordBytes,
+                maxLatencyMs,
+                maxMarkerDelayMs,
+                transactionTimeoutMs,
+                maxThreadDelayMs,
+                maxJobDelayMs,
+                maxInputGapMs,
+                maxBurstSize,
+                eventTimeRate,
+                3 * timeMs,
+                meanFaultGapMs,
+                maxFaultDurationMs,
+                faults,
+                damage);
+    }
+
     /** A run with damage is short and small, so that a campaign covers many combinations. */
     static Scenario draw(Scheduler scheduler, @Nullable DamageProfile damage, int minTaskCount) {
         boolean isCheckpointed = damage != null && damage.isCheckpointed();
