@@ -36,6 +36,11 @@ public interface TransactionWriter extends AutoCloseable {
     /** A hint that a commit to the partitions with the number {@code partition} will follow. The writer can begin its transaction. */
     default void expectCommit(int partition) {}
 
+    /** Commits a transaction that has begun early and has no records, so that its markers do not follow later. */
+    default CompletableFuture<?> endIdleTransaction() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /**
      * Completes, in any way, when a commit would no longer wait for its predecessor's markers.
      * Optional: a caller that waits for it can put newer records into the transaction.

@@ -95,6 +95,8 @@ public final class TaskAudit {
     private final int taskCount;
     private EvidenceReader reader;
     private @Nullable CompletableFuture<?> round;
+    private @Nullable CompletableFuture<?> markersBeforeFinalRound;
+    private long finalRoundDeadlineMs;
     private AuditedEpochs epochs = AuditedEpochs.NONE;
     private @Nullable Header header;
     private @Nullable CommitPoint lastCommit;
@@ -303,9 +305,14 @@ public final class TaskAudit {
         pollRound(PROGRESS_TIMEOUT_MS);
     }
 
-    /** Starts a last round for a task that stops, so that its results can expire before it runs again. */
-    public void startFinalRound() {
+    /** Starts a last round for a task that stops, so that its results can expire before it runs again. It follows {@code lastMarkers}. */
+    public void requestFinalRound(CompletableFuture<?> lastMarkers) {
         round = null;
+        markersBeforeFinalRound = scheduling.watch(lastMarkers);
+        finalRoundDeadlineMs = scheduling.getNowMs() + WAIT_TIMEOUT_MS;
+    }
+
+    private void startFinalRound() {
         if (sealedCount == confirmedCount && getCommitHeader() != null) {
             renewalMs = Long.MIN_VALUE;
             startRound(
@@ -316,6 +323,13 @@ public final class TaskAudit {
 
     /** Returns whether that round has ended. The next owner reports any finding. */
     public boolean pollFinalRound() {
+        if (markersBeforeFinalRound != null) {
+            if (!markersBeforeFinalRound.isDone() && !scheduling.hasReached(finalRoundDeadlineMs)) {
+                return false;
+            }
+            markersBeforeFinalRound = null;
+            startFinalRound();
+        }
         try {
             return pollRound(WAIT_TIMEOUT_MS);
         } catch (LogDamageException | LogException e) {

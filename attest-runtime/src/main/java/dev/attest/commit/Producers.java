@@ -54,6 +54,11 @@ final class Producers {
         return initialization.isCompletedExceptionally() ? Scheduling.describeFailure(initialization) : null;
     }
 
+    /** See {@link TransactionWriter#endIdleTransaction}. Requires {@link #isReady}. */
+    CompletableFuture<?> endIdleTransactions() {
+        return CompletableFuture.allOf(writers.stream().map(writer -> writer.join().endIdleTransaction()).toArray(CompletableFuture<?>[]::new));
+    }
+
     /** Returns the index of {@code writer}, which is one of these producers. */
     int findIndex(TransactionWriter writer) {
         return IntStream.range(0, writers.size())

@@ -55,6 +55,9 @@ import org.slf4j.LoggerFactory;
 public final class Task {
     private static final Logger LOGGER = LoggerFactory.getLogger(Task.class);
 
+    /** A stopping worker finishes an acquisition within this time after its claim. */
+    private static final long FINAL_ACQUISITION_TIMEOUT_MS = 2_000;
+
     private final int partition;
     private final TopicPartition changelogPartition;
     private final WorkerContext context;
@@ -80,6 +83,7 @@ public final class Task {
     private @Nullable TaskAudit finalAudit;
     private boolean hasBatchReadFailed;
     private long nextClaimMs = Long.MIN_VALUE;
+    private long claimMs;
     private long claimedPlacementOffset = -1;
     private volatile long firstNeededOffset = StandbyOffsets.NONE;
 
@@ -306,11 +310,19 @@ public final class Task {
         } else if (phase instanceof Following following) {
             return isPlaced ? advanceFollowing(following, control, isOwner, host) : leavePhase(null, host);
         } else if (phase instanceof Acquiring acquiring) {
-            return isOwner ? advanceAcquiring(acquiring.verifier(), acquiring.input(), host) : leavePhase(null, host);
+            return isOwner || needsFinalAudit(control, host) ? advanceAcquiring(acquiring.verifier(), acquiring.input(), host) : leavePhase(null, host);
         }
         ActiveTask task = ((Running) phase).task();
         // Input that arrives before the last transaction starts does not have to wait for the next owner.
         return !isOwner && task.pollSeal() ? leavePhase(null, host) : advanceRunning(task, host);
+    }
+
+    /** The previous owner has left the audit of its results to this acquisition, and no later one need follow. */
+    private boolean needsFinalAudit(TaskControl control, TaskHost host) {
+        return host.isStopping()
+                && !host.hasReached(claimMs + FINAL_ACQUISITION_TIMEOUT_MS)
+                && !control.claims().isEmpty()
+                && control.claims().get(control.claims().size() - 1).value().worker().equals(context.ownership().worker());
     }
 
     /** A running task that has an earlier agreement is released, and then claimed again. */
@@ -359,6 +371,7 @@ public final class Task {
                     claimedPlacementOffset = placement.offset();
                     host.getCommitCycle().expectTask(partition);
                 }
+                claimMs = host.getNowMs();
                 SessionClaim claim = new SessionClaim(placement, session, host.createId(), context.ownership(), host);
                 return new Acquiring(
                         new Verifier(
@@ -498,12 +511,16 @@ public final class Task {
         boolean isClaimValid = task != null && task.getClaim().poll() != SessionClaim.Status.FAILED;
         boolean isReleased = suspension.poll();
         Fault fault = suspension.getFault();
+        boolean hasEnded = task != null && suspension.getTask() == null;
+        // A marker after the last checkpoint could be the expired result of a lost commit.
+        CompletableFuture<?> idleEnd = hasEnded && host.isStopping()
+                ? host.getCommitCycle().endIdleTransactions()
+                : CompletableFuture.completedFuture(null);
         // No successor may follow soon.
-        if (task != null
-                && suspension.getTask() == null
+        if (task != null && hasEnded
                 && (fault == null ? host.isClosing() || !hasOwner() : fault.kind() == Fault.Kind.PROCESSOR)) {
             finalAudit = task.getAudit();
-            finalAudit.startFinalRound();
+            finalAudit.requestFinalRound(idleEnd);
             // After a failed claim, a successor can have published later positions.
             if (isClaimValid) {
                 context.log().publishOffsets(createGroupOffsets(task));

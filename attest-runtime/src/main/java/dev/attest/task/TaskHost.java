@@ -28,4 +28,9 @@ public interface TaskHost extends RestoreHost {
 
     /** Returns whether the worker is closing its copies. */
     boolean isClosing();
+
+    /** Returns whether the worker is handing its tasks over before it stops, or is closing. */
+    default boolean isStopping() {
+        return isClosing();
+    }
 }

@@ -154,7 +154,7 @@ final class ControlLoop extends Loop {
                 new Resumption(ownership, getNowMs() + settings.getHeartbeatTimeoutMs()),
                 environment.firstStart().findExclusiveFormat(program.hasHeldInput()));
         taskLoops = Stream.generate(
-                        () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
+                        () -> new TaskLoop(context, environment.random().split(), () -> isLeaving, () -> isClosing))
                 .limit(settings.threadCount())
                 .toList();
         speed = new SpeedMonitor(environment.speedProbe(), this);

@@ -44,6 +44,7 @@ final class TaskLoop extends Loop {
 
     private final WorkerContext context;
     private final RandomGenerator random;
+    private final BooleanSupplier isStopping;
     private final BooleanSupplier isClosing;
     private final CommitCycle cycle;
     private final CommitMemory ownerMemory;
@@ -62,10 +63,11 @@ final class TaskLoop extends Loop {
     private boolean hasLeavingTask;
     private @Nullable Session lastSession;
 
-    TaskLoop(WorkerContext context, RandomGenerator random, BooleanSupplier isClosing) {
+    TaskLoop(WorkerContext context, RandomGenerator random, BooleanSupplier isStopping, BooleanSupplier isClosing) {
         super(context.clock());
         this.context = context;
         this.random = random;
+        this.isStopping = isStopping;
         this.isClosing = isClosing;
         warmUp = new WarmUp(context);
         inputReader = context.log().openReader(LogReader.Purpose.INPUT);
@@ -324,6 +326,11 @@ final class TaskLoop extends Loop {
             chargeRecords(recordCount);
             cycle.recordProcessing();
             TaskLoop.this.scheduleStep(0);
+        }
+
+        @Override
+        public boolean isStopping() {
+            return isStopping.getAsBoolean();
         }
 
         @Override

@@ -176,11 +176,49 @@ class ResultAttributionTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
     }
 
-    /** The successor is asked to stop after its claim, and never runs the task. The output then expires. */
+    /** The successor is asked to stop after its claim, and before its first fetch returns. The output then expires. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void stopOfAllWorkersAuditsEveryResult(int taskCount) {
+        assertNoHaltAfterStopDuringHandover(taskCount, /* outageMs= */ 200);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     @KnownBug("halt on an intact log")
-    void stopOfAllWorkersAuditsEveryResult(int taskCount) {
+    void stopOfASuccessorThatCannotReadTheChangelogHaltsNoTask(int taskCount) {
+        assertNoHaltAfterStopDuringHandover(taskCount, /* outageMs= */ 90_000);
+    }
+
+    /** A busy session has begun its next transaction, whose marker must precede the last checkpoint. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void stopUnderLoadAuditsEveryOffset(int workerCount) {
+        outputPartitionCount = TASK_COUNT;
+        truncationDelayMs = 3_600_000;
+        startWorkers(workerCount, 1, TASK_COUNT, 10_000);
+        for (int round = 0; round < 5; round++) {
+            fleet.machines().forEach(machine -> machine.setEnabled(false));
+            for (WorkerProcess process : fleet.listProcesses()) {
+                process.requestStop();
+                runFor(20 * round);
+            }
+            expireOutputsAfterStop();
+            fleet.machines().forEach(machine -> machine.setEnabled(true));
+            runFor(round == 4 ? 10_000 : 1_500 * round + 500);
+            assertThat(readLastHaltReason()).as("halt after stop %s", round).isEmpty();
+        }
+    }
+
+    private void expireOutputsAfterStop() {
+        assertThat(scheduler.runUntil(() -> fleet.listProcesses().isEmpty(), 90_000)).isTrue();
+        runFor(15_000);
+        listOutputs().forEach(output -> output.deleteBefore(output.getOffsets().end()));
+        listOutputs().forEach(SimulatedPartition::electLeader);
+        electChangelogLeaders();
+    }
+
+    private void assertNoHaltAfterStopDuringHandover(int taskCount, long outageMs) {
         outputPartitionCount = taskCount;
         truncationDelayMs = 3_600_000;
         startWorkers(2, 1, taskCount, 10_000);
@@ -200,12 +238,9 @@ class ResultAttributionTest extends LoadedFleetTestBase {
                         new Route(Route.Kind.FETCH, getChangelog(taskCount - 1).getName())::equals);
         runFor(500);
         successor.requestStop();
-        assertThat(scheduler.runUntil(() -> fleet.listProcesses().isEmpty(), 90_000))
-                .isTrue();
+        scheduler.schedule(outageMs, () -> successor.getConnection().setRoutesDown(route -> false));
+        expireOutputsAfterStop();
 
-        listOutputs().forEach(output -> output.deleteBefore(output.getOffsets().end()));
-        listOutputs().forEach(SimulatedPartition::electLeader);
-        electChangelogLeaders();
         restartWorker();
 
         assertThat(readLastHaltReason()).as("halt on an intact log").isEmpty();

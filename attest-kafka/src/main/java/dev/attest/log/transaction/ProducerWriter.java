@@ -99,6 +99,16 @@ public class ProducerWriter implements TransactionWriter {
     }
 
     @Override
+    public CompletableFuture<?> endIdleTransaction() {
+        return submit(() -> {
+            useCount++;
+            timer.complete(false);
+            readiness.complete(true);
+            return emptyCommitMs == Long.MAX_VALUE ? CompletableFuture.<Void>completedFuture(null) : commitEmptyTransaction().thenRun(() -> {});
+        });
+    }
+
+    @Override
     public CompletableFuture<?> prepareCommit() {
         return readiness;
     }
@@ -128,8 +138,10 @@ public class ProducerWriter implements TransactionWriter {
     public CompletableFuture<?> appendRecords(List<ProducerRecord<byte[], byte[]>> records) {
         return Futures.translateFailure(
                 "write to a transaction",
-                () -> submit(() -> waitForPreviousTransaction()
-                        .thenCompose(unused -> getProducer().appendRecords(records))));
+                () -> submit(() -> {
+                    emptyCommitMs = Long.MAX_VALUE;
+                    return waitForPreviousTransaction().thenCompose(unused -> getProducer().appendRecords(records));
+                }));
     }
 
     @Override
@@ -300,10 +312,11 @@ public class ProducerWriter implements TransactionWriter {
     private void scheduleEmptyCommit(long maxIdleMs) {
         long nowMs = loop.getNowMs();
         emptyCommitMs = Math.min(emptyCommitMs, nowMs + limitIdleMs(maxIdleMs));
-        startTimer(
-                Math.max(0, emptyCommitMs - nowMs),
-                () -> commitRecords(
-                        new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs(), Long.MAX_VALUE)));
+        startTimer(Math.max(0, emptyCommitMs - nowMs), this::commitEmptyTransaction);
+    }
+
+    private CompletableFuture<?> commitEmptyTransaction() {
+        return commitRecords(new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs(), Long.MAX_VALUE));
     }
 
     /** Precedes every request of a transaction. */
