@@ -453,10 +453,11 @@ public final class DamagedLog implements AutoCloseable {
     @Nullable
     Tear findTear(int partition, long endOffset) {
         CommitPoint last = source.findLastCommitPoint(partition, endOffset);
+        OutputTopics outputs = getOutputTopics();
         return auditHistory(
                         partition,
                         endOffset,
-                        history -> TearCheck.findTear(history, last == null ? 0 : last.offset(), OutputTopics.UNKNOWN))
+                        history -> TearCheck.findTear(history, last == null ? 0 : last.offset(), outputs))
                 .orElse(null);
     }
 

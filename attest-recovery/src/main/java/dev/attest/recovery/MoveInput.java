@@ -281,7 +281,10 @@ public final class MoveInput {
 
     static boolean differsFromCommit(InputProgress progress, CommitHeader last) {
         return !progress.attributes().equals(last.progress().attributes())
-                || !progress.positions().equals(last.progress().positions());
+                || !progress.positions().equals(last.progress().positions())
+                // The start of a recreated input can equal the position in the former one.
+                || last.progress().topicIds().entrySet().stream()
+                        .anyMatch(id -> !id.getValue().equals(progress.topicIds().getOrDefault(id.getKey(), id.getValue())));
     }
 
     /** Commits {@code progress} as the child of {@code last}, unless their positions and attributes are equal. {@code preparation} precedes the commit. */

@@ -66,6 +66,7 @@ final class LossSearch {
     private long lossStart = Long.MAX_VALUE;
     private long lossEnd = -1;
     private long outputOffset = Long.MAX_VALUE;
+    private long foundEndOffset;
     private boolean isProven;
 
     /** Whether the earliest lost transaction only repeats the results of earlier commits. */
@@ -106,6 +107,11 @@ final class LossSearch {
                                         history.findProgress(lossEnd),
                                         (start, end) -> Optional.of(new LostResults(
                                                 partition, outputOffset, lossStart, start, end, isProven))));
+    }
+
+    /** Returns an offset above each committed record that {@link #findLoss} has read. */
+    long getFoundEndOffset() {
+        return foundEndOffset;
     }
 
     private CompletableFuture<Void> checkSpan(Span span) {
@@ -257,6 +263,9 @@ final class LossSearch {
     private CompletableFuture<Void> judgeTrace(
             LoggedTransaction transaction, long commitOffset, OutputIndex.Range range, Trace trace, Span span) {
         isLossUnbounded = false;
+        if (trace.isCommitted() && !trace.batches().isEmpty()) {
+            foundEndOffset = Math.max(foundEndOffset, trace.getRecordEndOffset());
+        }
         if (trace.isCommitted()
                 && Objects.requireNonNull(trace.marker()).baseOffset() < span.epochEnd()
                 && (trace.gapEndOffset() >= 0 || trace.hasRecords(range.firstSequence(), range.recordCount()))) {

@@ -124,18 +124,14 @@ final class PartitionAudit {
                 .thenCompose(isDecisionSuspect -> listSuspectSpans(round, writes, state, isDecisionSuspect))
                 .thenCompose(spans -> spans.isEmpty()
                         ? completedFuture(advanceAnchor(writes, state, state.highWatermark()))
-                        : searchLoss(round, spans).thenCompose(loss -> {
-                            loss.ifPresent(round.losses()::add);
-                            return loss.isPresent()
+                        : searchLoss(round, spans).thenCompose(foundEnd -> foundEnd.isEmpty()
                                     ? completedFuture(false)
                                     : fetchState(round, Long.MAX_VALUE)
                                             .thenApply(after -> after.isPresent()
                                                     && after.get().leaderEpoch() == state.leaderEpoch()
-                                                    && advanceAnchor(
-                                                            writes,
-                                                            state,
-                                                            after.get().highWatermark()));
-                        }));
+                                                    // A deposed leader reports an end below the results.
+                                                    && after.get().highWatermark() >= foundEnd.get()
+                                                    && advanceAnchor(writes, state, after.get().highWatermark()))));
     }
 
     /** Returns whether the partition's election can have affected the unaudited {@code write}, or it can lack its markers. */
@@ -185,25 +181,22 @@ final class PartitionAudit {
                                 .toList());
     }
 
-    private CompletableFuture<Optional<LostResults>> searchLoss(OutputAudit.Round round, List<LossSearch.Span> spans) {
+    /** Gives an offset above the results that it has read, or nothing after it has added a loss to {@code round}. */
+    private CompletableFuture<Optional<Long>> searchLoss(OutputAudit.Round round, List<LossSearch.Span> spans) {
         UUID topicId = Objects.requireNonNull(round.description().topics().get(partition.topic()))
                 .id();
         boolean requiresProof = round.requiresProof() && !anchor.equals(Anchor.NONE);
         return round.history()
                 .reader
                 .sendRequest("list the offsets of " + partition, log -> log.getOffsets(partition))
-                .thenCompose(offsets -> new LossSearch(
-                                round.history(),
-                                partition,
-                                topicId,
-                                offsets.start(),
-                                anchor.highWatermark(),
-                                requiresProof,
-                                round.restoresMarkers())
-                        .findLoss(spans))
-                // The recreation of an output has a halt of its own, whose recovery has printed those results.
-                .thenApply(found -> found.filter(
-                        loss -> !OutputPartitionCounts.hasUsedFormerTopic(loss.end(), partition.topic(), topicId)));
+                .thenApply(offsets -> new LossSearch(round.history(), partition, topicId, offsets.start(), anchor.highWatermark(), requiresProof, round.restoresMarkers()))
+                .thenCompose(search -> search.findLoss(spans).thenApply(found -> {
+                    // The recreation of an output has a halt of its own, whose recovery has printed those results.
+                    Optional<LostResults> loss = found.filter(
+                        any -> !OutputPartitionCounts.hasUsedFormerTopic(any.end(), partition.topic(), topicId));
+                    loss.ifPresent(round.losses()::add);
+                    return loss.isPresent() ? Optional.empty() : Optional.of(search.getFoundEndOffset());
+                }));
     }
 
     private boolean advanceAnchor(List<Write> writes, PartitionMonitor.State state, long markerEnd) {

@@ -249,6 +249,17 @@ class IncompleteEvidenceTest extends PlanTestBase {
     }
 
     @Test
+    void resumeCommitsTheIdOfARecreatedInputWhoseStartIsThePosition() {
+        recreateTopic(getImportTopic());
+        acceptEveryPlan(Recovery::pinTopics);
+        changelog.truncateTo(keptEndOffset);
+
+        acceptEveryPlan(Recovery::resumeTasks);
+
+        assertNextTotal(100);
+    }
+
+    @Test
     void repinHaltsATaskThatCanHaveLostEveryCommit() {
         changelog.truncateTo(0);
         recreateTopic(getImportTopic());

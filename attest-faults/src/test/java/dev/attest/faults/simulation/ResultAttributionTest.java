@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.testkit.simulation.StaleBroker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +88,26 @@ class ResultAttributionTest extends LoadedFleetTestBase {
 
         assertThat(countResults()).isEqualTo(resultCount);
         assertThat(readLastHaltReason()).contains("whose results are in");
+    }
+
+    /** The checkpoint must not say that results end at the offset which a deposed leader reports. */
+    @Test
+    void lostResultHaltsTheTaskAfterADeposedLeaderHasAnsweredItsAudit() {
+        outputPartitionCount = TASK_COUNT;
+        truncationDelayMs = 3_600_000;
+        startIdleWorker();
+        SimulatedPartition output = environment.getPartition(OUTPUT_TOPIC, 0);
+        long outputEnd = output.getOffsets().end();
+        environment.cluster().setStaleBroker(new StaleBroker(environment.cluster(), output.getName()::equals, /* coordinatesGroup= */ false, 1));
+        producer.appendTo(0);
+        runFor(40_000);
+        crashWorker();
+        environment.cluster().setStaleBroker(null);
+        output.truncateTo(outputEnd);
+
+        restartWorker();
+
+        assertThat(readLastHaltReason()).contains("lost committed results");
     }
 
     @Test

@@ -495,6 +495,11 @@ class TornTransactionTest extends LoadedFleetTestBase {
         tearTransactionAndLoseItsIndex();
 
         assertThat(readLastHaltReason()).contains("is torn", "the output index of its records in");
+
+        runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
+        runAction(log -> Resume.clearHalts(log, List.of(0), RecoveryTestBase.SKIP));
+        runFor(RECOVERY_DURATION_MS);
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).as("running copies after the recovery").isOne();
     }
 
     /** The changelog loses the last record of the transaction before its commit marker arrives. */
