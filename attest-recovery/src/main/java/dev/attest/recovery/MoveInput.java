@@ -284,7 +284,8 @@ public final class MoveInput {
                 || !progress.positions().equals(last.progress().positions())
                 // The start of a recreated input can equal the position in the former one.
                 || last.progress().topicIds().entrySet().stream()
-                        .anyMatch(id -> !id.getValue().equals(progress.topicIds().getOrDefault(id.getKey(), id.getValue())));
+                        .anyMatch(id ->
+                                !id.getValue().equals(progress.topicIds().getOrDefault(id.getKey(), id.getValue())));
     }
 
     /** Commits {@code progress} as the child of {@code last}, unless their positions and attributes are equal. {@code preparation} precedes the commit. */

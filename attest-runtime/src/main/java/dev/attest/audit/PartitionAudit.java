@@ -124,14 +124,18 @@ final class PartitionAudit {
                 .thenCompose(isDecisionSuspect -> listSuspectSpans(round, writes, state, isDecisionSuspect))
                 .thenCompose(spans -> spans.isEmpty()
                         ? completedFuture(advanceAnchor(writes, state, state.highWatermark()))
-                        : searchLoss(round, spans).thenCompose(foundEnd -> foundEnd.isEmpty()
-                                    ? completedFuture(false)
-                                    : fetchState(round, Long.MAX_VALUE)
-                                            .thenApply(after -> after.isPresent()
-                                                    && after.get().leaderEpoch() == state.leaderEpoch()
-                                                    // A deposed leader reports an end below the results.
-                                                    && after.get().highWatermark() >= foundEnd.get()
-                                                    && advanceAnchor(writes, state, after.get().highWatermark()))));
+                        : searchLoss(round, spans)
+                                .thenCompose(foundEnd -> foundEnd.isEmpty()
+                                        ? completedFuture(false)
+                                        : fetchState(round, Long.MAX_VALUE)
+                                                .thenApply(after -> after.isPresent()
+                                                        && after.get().leaderEpoch() == state.leaderEpoch()
+                                                        // A deposed leader reports an end below the results.
+                                                        && after.get().highWatermark() >= foundEnd.get()
+                                                        && advanceAnchor(
+                                                                writes,
+                                                                state,
+                                                                after.get().highWatermark()))));
     }
 
     /** Returns whether the partition's election can have affected the unaudited {@code write}, or it can lack its markers. */
@@ -189,11 +193,18 @@ final class PartitionAudit {
         return round.history()
                 .reader
                 .sendRequest("list the offsets of " + partition, log -> log.getOffsets(partition))
-                .thenApply(offsets -> new LossSearch(round.history(), partition, topicId, offsets.start(), anchor.highWatermark(), requiresProof, round.restoresMarkers()))
+                .thenApply(offsets -> new LossSearch(
+                        round.history(),
+                        partition,
+                        topicId,
+                        offsets.start(),
+                        anchor.highWatermark(),
+                        requiresProof,
+                        round.restoresMarkers()))
                 .thenCompose(search -> search.findLoss(spans).thenApply(found -> {
                     // The recreation of an output has a halt of its own, whose recovery has printed those results.
                     Optional<LostResults> loss = found.filter(
-                        any -> !OutputPartitionCounts.hasUsedFormerTopic(any.end(), partition.topic(), topicId));
+                            any -> !OutputPartitionCounts.hasUsedFormerTopic(any.end(), partition.topic(), topicId));
                     loss.ifPresent(round.losses()::add);
                     return loss.isPresent() ? Optional.empty() : Optional.of(search.getFoundEndOffset());
                 }));

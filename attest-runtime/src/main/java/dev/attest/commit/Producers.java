@@ -56,7 +56,9 @@ final class Producers {
 
     /** See {@link TransactionWriter#endIdleTransaction}. Requires {@link #isReady}. */
     CompletableFuture<?> endIdleTransactions() {
-        return CompletableFuture.allOf(writers.stream().map(writer -> writer.join().endIdleTransaction()).toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(writers.stream()
+                .map(writer -> writer.join().endIdleTransaction())
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Returns the index of {@code writer}, which is one of these producers. */

@@ -310,7 +310,9 @@ public final class Task {
         } else if (phase instanceof Following following) {
             return isPlaced ? advanceFollowing(following, control, isOwner, host) : leavePhase(null, host);
         } else if (phase instanceof Acquiring acquiring) {
-            return isOwner || needsFinalAudit(control, host) ? advanceAcquiring(acquiring.verifier(), acquiring.input(), host) : leavePhase(null, host);
+            return isOwner || needsFinalAudit(control, host)
+                    ? advanceAcquiring(acquiring.verifier(), acquiring.input(), host)
+                    : leavePhase(null, host);
         }
         ActiveTask task = ((Running) phase).task();
         // Input that arrives before the last transaction starts does not have to wait for the next owner.
@@ -322,7 +324,11 @@ public final class Task {
         return host.isStopping()
                 && !host.hasReached(claimMs + FINAL_ACQUISITION_TIMEOUT_MS)
                 && !control.claims().isEmpty()
-                && control.claims().get(control.claims().size() - 1).value().worker().equals(context.ownership().worker());
+                && control.claims()
+                        .get(control.claims().size() - 1)
+                        .value()
+                        .worker()
+                        .equals(context.ownership().worker());
     }
 
     /** A running task that has an earlier agreement is released, and then claimed again. */
@@ -517,7 +523,8 @@ public final class Task {
                 ? host.getCommitCycle().endIdleTransactions()
                 : CompletableFuture.completedFuture(null);
         // No successor may follow soon.
-        if (task != null && hasEnded
+        if (task != null
+                && hasEnded
                 && (fault == null ? host.isClosing() || !hasOwner() : fault.kind() == Fault.Kind.PROCESSOR)) {
             finalAudit = task.getAudit();
             finalAudit.requestFinalRound(idleEnd);

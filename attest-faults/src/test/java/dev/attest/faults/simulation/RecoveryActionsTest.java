@@ -254,9 +254,6 @@ class RecoveryActionsTest extends RecoveryTestBase {
         runAction(olderDisk, log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, inputEnd), false, SKIP));
         runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         assertThat(countResultsOfOneMoreInput()).isOne();
-        // The first commit after an idle period can repeat the schema.
-        producer.appendToAll();
-        runFor(1_000);
         producer.appendToAll();
         stopWorker();
 
@@ -268,13 +265,11 @@ class RecoveryActionsTest extends RecoveryTestBase {
                 .orElseThrow();
         byte[] lastCommit = records.stream()
                 .filter(record -> record.key() == null && record.value() != null)
+                .map(record -> record.value())
+                .filter(value -> findMissingSchema(value) != null)
                 .reduce((earlier, later) -> later)
-                .orElseThrow()
-                .value();
-        long schemaOffset = catchThrowableOfType(
-                        MissingSchemaException.class,
-                        () -> new CommitRecordDecoder().addPart(0, new ByteReader(lastCommit, 0, lastCommit.length)))
-                .getSchemaOffset();
+                .orElseThrow();
+        long schemaOffset = findMissingSchema(lastCommit).getSchemaOffset();
         assertThat(schemaOffset).isPositive();
         environment.cluster().createTopic(changelog, 1, 1 << 20);
         environment.cluster().append(new ProducerRecord<>(changelog, 0, null, lastCommit));
@@ -287,6 +282,13 @@ class RecoveryActionsTest extends RecoveryTestBase {
         runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         machine.replaceDisk(StateDisk.createEmpty(2));
         assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    /** Returns null for a commit that carries its schema. */
+    private static MissingSchemaException findMissingSchema(byte[] commit) {
+        return catchThrowableOfType(
+                MissingSchemaException.class,
+                () -> new CommitRecordDecoder().addPart(0, new ByteReader(commit, 0, commit.length)));
     }
 
     @Test

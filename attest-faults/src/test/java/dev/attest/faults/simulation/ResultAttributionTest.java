@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.testkit.simulation.StaleBroker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.StaleBroker;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -98,7 +98,10 @@ class ResultAttributionTest extends LoadedFleetTestBase {
         startIdleWorker();
         SimulatedPartition output = environment.getPartition(OUTPUT_TOPIC, 0);
         long outputEnd = output.getOffsets().end();
-        environment.cluster().setStaleBroker(new StaleBroker(environment.cluster(), output.getName()::equals, /* coordinatesGroup= */ false, 1));
+        environment
+                .cluster()
+                .setStaleBroker(new StaleBroker(
+                        environment.cluster(), output.getName()::equals, /* coordinatesGroup= */ false, 1));
         producer.appendTo(0);
         runFor(40_000);
         crashWorker();
@@ -232,7 +235,8 @@ class ResultAttributionTest extends LoadedFleetTestBase {
     }
 
     private void expireOutputsAfterStop() {
-        assertThat(scheduler.runUntil(() -> fleet.listProcesses().isEmpty(), 90_000)).isTrue();
+        assertThat(scheduler.runUntil(() -> fleet.listProcesses().isEmpty(), 90_000))
+                .isTrue();
         runFor(15_000);
         listOutputs().forEach(output -> output.deleteBefore(output.getOffsets().end()));
         listOutputs().forEach(SimulatedPartition::electLeader);

@@ -499,7 +499,9 @@ class TornTransactionTest extends LoadedFleetTestBase {
         runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
         runAction(log -> Resume.clearHalts(log, List.of(0), RecoveryTestBase.SKIP));
         runFor(RECOVERY_DURATION_MS);
-        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).as("running copies after the recovery").isOne();
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING))
+                .as("running copies after the recovery")
+                .isOne();
     }
 
     /** The changelog loses the last record of the transaction before its commit marker arrives. */

@@ -104,7 +104,9 @@ public class ProducerWriter implements TransactionWriter {
             useCount++;
             timer.complete(false);
             readiness.complete(true);
-            return emptyCommitMs == Long.MAX_VALUE ? CompletableFuture.<Void>completedFuture(null) : commitEmptyTransaction().thenRun(() -> {});
+            return emptyCommitMs == Long.MAX_VALUE
+                    ? CompletableFuture.<Void>completedFuture(null)
+                    : commitEmptyTransaction().thenRun(() -> {});
         });
     }
 
@@ -140,7 +142,8 @@ public class ProducerWriter implements TransactionWriter {
                 "write to a transaction",
                 () -> submit(() -> {
                     emptyCommitMs = Long.MAX_VALUE;
-                    return waitForPreviousTransaction().thenCompose(unused -> getProducer().appendRecords(records));
+                    return waitForPreviousTransaction()
+                            .thenCompose(unused -> getProducer().appendRecords(records));
                 }));
     }
 
@@ -316,7 +319,8 @@ public class ProducerWriter implements TransactionWriter {
     }
 
     private CompletableFuture<?> commitEmptyTransaction() {
-        return commitRecords(new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs(), Long.MAX_VALUE));
+        return commitRecords(
+                new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs(), Long.MAX_VALUE));
     }
 
     /** Precedes every request of a transaction. */
