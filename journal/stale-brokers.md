@@ -30,3 +30,7 @@
 **Cost.** A confirmed lookup has one more round trip, and a small request to each replica, which concurrent lookups share. An idle cursor sends these once per refresh of its metadata. A command fails after 30 s if too few replicas of a partition answer. An outage of ten minutes opens about 14 more connections for each client.
 
 **In the simulation.** `StaleMetadataTest` adds a broker that answers from a view of up to 15 s ago: topic descriptions, the group's offsets, the offset lookups that no replica confirms, and fetches at its former end. It is no ordinary fault of the campaigns, because one more of those would change every seed's scenario.
+
+Its first version was harsher than the real client, in two ways. Of 2,100 runs, five reported a silent stall, because a cursor stayed at the deposed leader for the whole view; the real reader looks again after 5 s. Three halted with "lost commits" in a shared output. There the broker was deposed without an election, and still answered between two confirmed epochs, which probably gave a checkpoint too low a high watermark; that was not traced. The model now has the election, and a client that follows the successor. The other failures were [a real bug](stale-partition-count.md).
+
+The real reader's 5 s grow with the topics, to 20 s for 2,048 partitions, unless the broker list shows the change first. No stall is reported meanwhile.

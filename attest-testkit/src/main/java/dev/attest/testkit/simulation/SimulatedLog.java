@@ -280,7 +280,7 @@ public final class SimulatedLog implements Log {
 
     private <T> Optional<CompletableFuture<T>> askDeposedLeader(
             TopicPartition partition, Function<StaleBroker.Leader, T> lookup) {
-        return cluster.askStaleBroker(broker -> broker.findLeader(partition))
+        return cluster.askStaleBroker(broker -> broker.findLeader(this, partition))
                 .map(leader -> connection.call(
                         new Route(Route.Kind.ADMIN, partition), DELIVERY_TIMEOUT_MS, () -> lookup.apply(leader)));
     }
@@ -400,7 +400,10 @@ public final class SimulatedLog implements Log {
         return connection.call(
                 new Route(Route.Kind.ADMIN, partition),
                 DELIVERY_TIMEOUT_MS,
-                createLeaderHandler(partition, leader -> leader.findLeaderChanges(sinceEpoch)));
+                createLeaderHandler(partition, leader -> {
+                    cluster.askStaleBroker(Function.identity()).ifPresent(broker -> broker.confirmLeader(this, partition));
+                    return leader.findLeaderChanges(sinceEpoch);
+                }));
     }
 
     @Override

@@ -228,7 +228,7 @@ final class SimulatedReader implements LogReader {
                         List.of(), new InputPosition(leader.getOffsets().start(), -1));
                 return new Fetched(resolved, leader, 0);
             }
-            StaleBroker.Leader deposed = cluster.askStaleBroker(broker -> broker.findLeader(partition))
+            StaleBroker.Leader deposed = cluster.askStaleBroker(broker -> broker.findFetchLeader(partition))
                     .filter(stale -> stale.stableOffset() == position.offset())
                     .orElse(null);
             if (deposed != null) {

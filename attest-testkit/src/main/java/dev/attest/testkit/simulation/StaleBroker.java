@@ -1,5 +1,7 @@
 package dev.attest.testkit.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.attest.log.LogDescription;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PublishedOffset;
@@ -20,6 +22,10 @@ public final class StaleBroker {
     /** What a deposed leader reports. */
     record Leader(OffsetRange offsets, long stableOffset) {}
 
+    private static final long IDLE_CHECK_DELAY_MS = 5_000;
+
+    private final Set<List<Object>> confirmations = new HashSet<>();
+    private final long startMs;
     private final Scheduler scheduler;
     private final double probability;
     private boolean isAlone = true;
@@ -31,7 +37,7 @@ public final class StaleBroker {
     /**
      * Takes the present view of {@code cluster}.
      *
-     * @param isLeader selects the partitions that the broker has led
+     * @param isLeader selects the partitions that the broker has led, each of which gets a successor
      * @param coordinatesGroup whether it has coordinated the default consumer group
      * @param probability the share of the requests about these, and for metadata, that reach this broker
      */
@@ -41,12 +47,15 @@ public final class StaleBroker {
             boolean coordinatesGroup,
             double probability) {
         scheduler = cluster.getScheduler();
+        startMs = scheduler.getMonotonicMs();
         this.probability = probability;
         description = cluster.describeTopics(List.copyOf(cluster.listTopics()));
         cluster.listPartitions().stream()
                 .filter(partition -> isLeader.test(partition.getName()))
-                .forEach(partition -> leaders.put(
-                        partition.getName(), new Leader(partition.getOffsets(), partition.getLastStableOffset())));
+                .forEach(partition -> {
+                    leaders.put(partition.getName(), new Leader(partition.getOffsets(), partition.getLastStableOffset()));
+                    partition.electLeader();
+                });
         groupOffsets = coordinatesGroup ? Map.copyOf(cluster.getGroupOffsets()) : null;
     }
 
@@ -72,9 +81,20 @@ public final class StaleBroker {
         return drawAnswer(new LogDescription(description.clusterId(), topics));
     }
 
+    /** A {@code client} that has had the leader confirmed knows the successor. */
     @Nullable
-    Leader findLeader(TopicPartition partition) {
-        return drawAnswer(leaders.get(partition));
+    Leader findLeader(Object client, TopicPartition partition) {
+        return confirmations.contains(List.of(client, partition)) ? null : drawAnswer(leaders.get(partition));
+    }
+
+    void confirmLeader(Object client, TopicPartition partition) {
+        confirmations.add(List.of(client, partition));
+    }
+
+    /** A reader looks the leader of an idle cursor up again after {@link #IDLE_CHECK_DELAY_MS}. */
+    @Nullable
+    Leader findFetchLeader(TopicPartition partition) {
+        return scheduler.getMonotonicMs() - startMs < IDLE_CHECK_DELAY_MS ? drawAnswer(leaders.get(partition)) : null;
     }
 
     @Nullable
