@@ -79,6 +79,7 @@ public final class ImportBatch {
     private ByteBuffer buffer = ByteBuffer.allocate(2 * MAX_ENTRY_BYTES).put(FORMAT_VERSION);
     private long previousTimestampSeconds;
     private long maxTimestampMs;
+    private int totalCount;
 
     /** Adds an ID that was accepted at {@code timestampMs}. The arrays are results of {@link Identifiers#encodeId}. */
     public void addId(byte[] merchant, byte[] paymentId, long timestampMs) {
@@ -98,6 +99,7 @@ public final class ImportBatch {
 
     /** Adds a total of a backup. */
     public void addRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {
+        totalCount++;
         startEntry(RESTORED_TOTAL_ENTRY, merchant, currency);
         restored.writeFields(buffer);
     }
@@ -117,6 +119,7 @@ public final class ImportBatch {
 
     /** Adds an opening total. {@code currency} is a result of {@link Identifiers#encodeCurrency}. */
     public void addTotal(byte[] merchant, byte[] currency, Total total) {
+        totalCount++;
         startEntry(TOTAL_ENTRY, merchant, currency);
         Varints.writeLong(total.totalMinor(), buffer);
         Varints.writeLong(total.paymentCount(), buffer);
@@ -164,6 +167,12 @@ public final class ImportBatch {
         buffer.position(1);
         previousTimestampSeconds = 0;
         maxTimestampMs = 0;
+        totalCount = 0;
+    }
+
+    /** Returns the number of totals that were added. */
+    public int getTotalCount() {
+        return totalCount;
     }
 
     public boolean isEmpty() {

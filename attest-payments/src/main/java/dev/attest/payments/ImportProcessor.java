@@ -156,13 +156,25 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     private void enqueueId(byte[] merchant, byte[] paymentId, long timestampMs, BooleanSupplier addition) {
         addMerchant(merchant);
         seenIds.prefetch(merchant, paymentId);
-        additions.add(() -> {
+        enqueueAddition(() -> {
             if (!addition.getAsBoolean()
                     && task.getStreamTimeMs() / 1000 - timestampMs / 1000 <= windowSeconds
                     && !seenIds.contains(merchant, paymentId)) {
                 latestRefusedIdMs = Math.max(latestRefusedIdMs, timestampMs);
             }
         });
+    }
+
+    private void enqueueTotal(byte[] merchant, byte[] currency, Runnable addition) {
+        byte[] key = TotalKeys.encodeKey(merchant, currency);
+        mirroredTotals.prefetchMark(key);
+        importedTotals.prefetch(key);
+        totals.prefetch(key);
+        enqueueAddition(addition);
+    }
+
+    private void enqueueAddition(Runnable addition) {
+        additions.add(addition);
         if (additions.size() == MAX_PREFETCH_COUNT) {
             applyAdditions();
         }
@@ -175,6 +187,10 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
 
     @Override
     public void visitTotal(byte[] merchant, byte[] currency, Total opening) {
+        enqueueTotal(merchant, currency, () -> applyOpening(merchant, currency, opening));
+    }
+
+    private void applyOpening(byte[] merchant, byte[] currency, Total opening) {
         if (task.isErased(merchant)) {
             // The ledger is part of the state, so it must not name the merchant.
             recordRefusal(
@@ -196,18 +212,24 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
 
     @Override
     public void visitStatedTotal(byte[] merchant, byte[] currency, Total opening, boolean isInTotal) {
-        mirroredTotals.applyStatement(TotalKeys.encodeKey(merchant, currency), opening, isInTotal);
-        visitTotal(merchant, currency, opening);
+        enqueueTotal(merchant, currency, () -> {
+            mirroredTotals.applyStatement(TotalKeys.encodeKey(merchant, currency), opening, isInTotal);
+            applyOpening(merchant, currency, opening);
+        });
     }
 
     @Override
     public void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {
-        updateTotal(merchant, currency, imported -> imported.withRestoredTotal(restored));
+        enqueueTotal(
+                merchant,
+                currency,
+                () -> updateTotal(merchant, currency, imported -> imported.withRestoredTotal(restored)));
     }
 
     /** The record has the result's timestamp, so the ID gets the time that it has on the other cluster. */
     @Override
     public void visitResult(byte[] merchant, byte[] paymentId, byte[] currency, Total total, OptionalLong amountMinor) {
+        applyAdditions();
         if (batchTimestampMs < Payments.MIN_PLAUSIBLE_TIMESTAMP_MS) {
             task.raiseWriteTimeToBrokerClock();
         }

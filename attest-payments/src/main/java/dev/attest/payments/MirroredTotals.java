@@ -18,6 +18,10 @@ final class MirroredTotals {
         this.importedTotals = importedTotals;
     }
 
+    void prefetchMark(byte[] key) {
+        importedTotals.prefetch(encodeMarkKey(key));
+    }
+
     /**
      * Records what {@code next} has beyond {@code current} and one payment as a change of the opening balance of {@code key}.
      * Without {@code amountMinor}, the total becomes {@linkplain #isUnverified unverified}.

@@ -10,6 +10,9 @@ public final class ImportWriter implements RowDecoder.Router {
     /** With the row that exceeds it, a batch still fits in a buffer of 256 KiB. */
     private static final int MAX_BATCH_BYTES = 255 << 10;
 
+    /** A batch is one call, whose duration is limited, and each total can need three reads of a slow disk. */
+    private static final int MAX_BATCH_TOTAL_COUNT = 256;
+
     private static final int MIN_BATCH_BYTES = 4 << 10;
     /** With thousands of partitions, small batches make the request rate the limit of an import. */
     private static final long BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -53,7 +56,8 @@ public final class ImportWriter implements RowDecoder.Router {
         if (firstIndex < 0) {
             firstIndex = index;
         }
-        if (batches[index].getSizeBytes() >= (index == firstIndex ? MAX_BATCH_BYTES : batchBytes)) {
+        if (batches[index].getSizeBytes() >= (index == firstIndex ? MAX_BATCH_BYTES : batchBytes)
+                || batches[index].getTotalCount() >= MAX_BATCH_TOTAL_COUNT) {
             sendBatch(index);
         }
         return batches[index];

@@ -76,6 +76,15 @@ class FileImportTest {
         });
     }
 
+    @Test
+    void batchHasFewTotals() throws IOException {
+        String row = "{\"merchant_id\":\"m\",\"currency\":\"EUR\",\"total_minor\":1,\"payment_count\":1}\n";
+
+        sendFile(Files.writeString(directory.resolve("a.jsonl"), row.repeat(1_000)), null);
+
+        assertThat(producer.history()).hasSize(4);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             {"payment_id":"a","timestamp_ms":1700000000000}                               | merchant_id is missing

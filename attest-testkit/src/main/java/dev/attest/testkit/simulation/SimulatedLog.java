@@ -398,10 +398,9 @@ public final class SimulatedLog implements Log {
     public CompletableFuture<LeaderChanges> findLeaderChanges(
             TopicPartition partition, int sinceEpoch, long minOffset) {
         return connection.call(
-                new Route(Route.Kind.ADMIN, partition),
-                DELIVERY_TIMEOUT_MS,
-                createLeaderHandler(partition, leader -> {
-                    cluster.askStaleBroker(Function.identity()).ifPresent(broker -> broker.confirmLeader(this, partition));
+                new Route(Route.Kind.ADMIN, partition), DELIVERY_TIMEOUT_MS, createLeaderHandler(partition, leader -> {
+                    cluster.askStaleBroker(Function.identity())
+                            .ifPresent(broker -> broker.confirmLeader(this, partition));
                     return leader.findLeaderChanges(sinceEpoch);
                 }));
     }

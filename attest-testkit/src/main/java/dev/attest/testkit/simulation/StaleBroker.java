@@ -1,13 +1,13 @@
 package dev.attest.testkit.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.attest.log.LogDescription;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PublishedOffset;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -53,7 +53,8 @@ public final class StaleBroker {
         cluster.listPartitions().stream()
                 .filter(partition -> isLeader.test(partition.getName()))
                 .forEach(partition -> {
-                    leaders.put(partition.getName(), new Leader(partition.getOffsets(), partition.getLastStableOffset()));
+                    leaders.put(
+                            partition.getName(), new Leader(partition.getOffsets(), partition.getLastStableOffset()));
                     partition.electLeader();
                 });
         groupOffsets = coordinatesGroup ? Map.copyOf(cluster.getGroupOffsets()) : null;
