@@ -65,7 +65,7 @@ A power loss can remove a session from the changelog, the control topic, the con
 
 Both cases need the loss of commits that no disk has, and of their group offsets and write receipts.
 
-**The ACLs hide transactional IDs.** The changelog has had an election, and an output has a committed transaction whose producer ID neither the control topic nor a visible coordinator entry names. In one history, a power loss removed those records of a session, and the task must halt. In the other, another system wrote it while the brokers restarted, and the task must run. A record in another partition can be lost with the rest, and a result has only its input's headers. A halt would stop healthy tasks at each such restart. With Describe on all transactional IDs, the second history shows its ID.
+**The ACLs hide transactional IDs** ([since fixed](hidden-transactional-ids.md))**.** The changelog has had an election, and an output has a committed transaction whose producer ID neither the control topic nor a visible coordinator entry names. In one history, a power loss removed those records of a session, and the task must halt. In the other, another system wrote it while the brokers restarted, and the task must run. A record in another partition can be lost with the rest, and a result has only its input's headers. A halt would stop healthy tasks at each such restart. With Describe on all transactional IDs, the second history shows its ID.
 
 **Another changelog is truncated** ([since fixed](truncated-output-indexes.md))**.** A task was down for longer than the truncation delay, and its changelog has had an election. A shared output has a transaction from that time, and another task has since deleted that part of its changelog. In one history the deleted index counted all its records. In the other, some were those of this task's lost commit. The index was the only attribution. To keep it, one halted task would have to stop every truncation, and a halt would follow each long rebuild during which a broker restarts.
 

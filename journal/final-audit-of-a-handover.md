@@ -1,6 +1,6 @@
 # A stop of all workers skips the final audit
 
-**Found by** a model tester. All workers got SIGTERM, a broker restarted, and the output expired. 4 of 12 tasks then halted on an intact log. **It is still open** (`ResultAttributionTest#stopOfAllWorkersAuditsEveryResult`).
+**Found by** a model tester. All workers got SIGTERM, a broker restarted, and the output expired. 4 of 12 tasks then halted on an intact log.
 
 **Causes.**
 
@@ -9,6 +9,12 @@
 
 **Attempt, undone.** A stopping worker audited each task that it released, also to a successor. The checkpoint was written, and the task still halted at the successor's marker. It is also unsafe: the successor's first transaction can have results below the checkpoint's high watermarks and its commit record after the checkpoint. A search for that lost commit would then begin too late.
 
-**Next.** Only a task's present owner may append such a checkpoint. So a stopping worker should finish each acquisition that it has begun, end its empty transactions, and then audit.
+**Fix.** Only a task's present owner may append such a checkpoint. So a stopping worker finishes each acquisition that it has begun, for at most 2 s. When a task leaves it, it commits its empty transactions, and only then audits.
+
+**Tests.** `ResultAttributionTest#stopOfAllWorkersAuditsEveryResult` and `#stopUnderLoadAuditsEveryOffset`.
+
+**Cost.** A stop takes up to one acquisition and one empty commit longer.
+
+**Limit.** A successor that cannot read the changelog within those 2 s leaves the results unaudited, as a crash does.
 
 **Wrong guess.** That a test needs only two stops in quick succession. A simulated successor finishes its acquisition within milliseconds, so the test holds it back.

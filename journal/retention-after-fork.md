@@ -8,6 +8,14 @@
 
 **Cost.** One fetch per unplaced copy and check.
 
-**Limit.** If a worker is away until the log start has passed its commit, no hash can show the fork. Its copy is deleted once the log has processed the same input, or rebuilt at once if the task is placed there.
+## A worker that stays away
 
-**Left to try.** The commits' timelines show such a fork for 16 further acquisitions, without any hash. But an operator's rewind or reseed leaves the same relation between the log and every standby, so a halt would follow each of those commands, and keeping the copies would double their disk space. A timeline would first have to record that an operator has started it. This was judged from the code, and not built.
+If a worker is away until the log start has passed its commit, no hash can show the fork. Its copy was deleted once the log had processed the same input, or rebuilt at once if the task was placed there.
+
+**Fix.** The commits' timelines show such a fork. An operator's rewind or reseed leaves the same relation between the log and every standby, so from feature level 5 on a timeline counts how many in a row owners have started. A fork within those halts the task, and the copy is kept.
+
+**Tests.** `RetentionTest#copyBelowTheLogStartIsKeptIfAForkCoversItsInput` and `#placedCopyBelowTheLogStartIsKeptAfterAFork`. It was not tried on real processes.
+
+**Cost.** Two bytes in a commit that carries its schema, and one more read of the changelog's end before an outdated copy is rebuilt.
+
+**Limit.** A commit names 16 timelines, so a fork before more acquisitions stays unseen. A longer list would only move that bound.

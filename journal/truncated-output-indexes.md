@@ -26,5 +26,4 @@
 
 ## Open
 
-- If the ACLs hide other transactional IDs, the results of a session that Kafka has lost everywhere still count as another system's. The fix is to refuse a library job's worker without that grant. It breaks each deployment with the documented minimum, and was not attempted.
 - An uncounted result halts every task with an unaudited election, not only its own.

@@ -229,40 +229,42 @@ public final class OutputAudit {
         if (isLoaded) {
             return completedFuture(null);
         }
-        return history.findCheckpoint().thenCompose(checkpoint -> {
-            long position = checkpoint
-                    .map(AuditCheckpoint::position)
-                    .or(history::findOldCommitOffset)
-                    .orElse(0L);
-            var later = history.readTransactions(position);
-            var deleted = later.thenCompose(transactions -> findDeletedWrites(history, position, transactions));
-            var replaced = later.thenCompose(transactions -> findUnusedReplacements(history, checkpoint));
-            return deleted.thenAcceptBoth(replaced, (deletedWrites, replacedTopics) -> {
-                List<LoggedTransaction> transactions = later.join();
-                for (String name : description.topics().keySet()) {
-                    for (var output : checkpoint.stream()
-                            .flatMap(found -> found.streamOutputs(name))
-                            .toList()) {
-                        if (output.topicId().equals(getTopicId(name))) {
-                            loadAnchors(name, output);
-                        }
+        return history.findCheckpoint()
+                .thenCompose(checkpoint -> checkpoint.isPresent()
+                        ? loadTransactions(history, checkpoint, checkpoint.get().position())
+                        : history.findOldResultsOffset()
+                                .thenCompose(offset -> loadTransactions(history, checkpoint, offset.orElse(0L))));
+    }
+
+    private CompletableFuture<Void> loadTransactions(
+            TaskHistory history, Optional<AuditCheckpoint> checkpoint, long position) {
+        var later = history.readTransactions(position);
+        var deleted = later.thenCompose(transactions -> findDeletedWrites(history, position, transactions));
+        var replaced = later.thenCompose(transactions -> findUnusedReplacements(history, checkpoint));
+        return deleted.thenAcceptBoth(replaced, (deletedWrites, replacedTopics) -> {
+            List<LoggedTransaction> transactions = later.join();
+            for (String name : description.topics().keySet()) {
+                for (var output : checkpoint.stream()
+                        .flatMap(found -> found.streamOutputs(name))
+                        .toList()) {
+                    if (output.topicId().equals(getTopicId(name))) {
+                        loadAnchors(name, output);
                     }
                 }
-                Stream.concat(
-                                transactions.stream().flatMap(transaction -> transaction.getRanges().keySet().stream()),
-                                deletedWrites.keySet().stream())
-                        .distinct()
-                        .filter(partition -> exists(partition) && !replacedTopics.contains(partition.topic()))
-                        .forEach(partition -> getPartition(partition)
-                                .inheritWrites(history.endOffset, deletedWrites.getOrDefault(partition, 0)));
-                auditedPosition = position;
-                if (!transactions.isEmpty()) {
-                    electionCount =
-                            checkpoint.map(AuditCheckpoint::electionCount).orElse(-1L);
-                }
-                hasCheckpoint = checkpoint.isPresent();
-                isLoaded = true;
-            });
+            }
+            Stream.concat(
+                            transactions.stream().flatMap(transaction -> transaction.getRanges().keySet().stream()),
+                            deletedWrites.keySet().stream())
+                    .distinct()
+                    .filter(partition -> exists(partition) && !replacedTopics.contains(partition.topic()))
+                    .forEach(partition -> getPartition(partition)
+                            .inheritWrites(history.endOffset, deletedWrites.getOrDefault(partition, 0)));
+            auditedPosition = position;
+            if (!transactions.isEmpty()) {
+                electionCount = checkpoint.map(AuditCheckpoint::electionCount).orElse(-1L);
+            }
+            hasCheckpoint = checkpoint.isPresent();
+            isLoaded = true;
         });
     }
 

@@ -33,6 +33,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** The transactions, barriers and checkpoints of one task's changelog below an offset. It is read backwards, on demand. */
 public final class TaskHistory {
+    private static final int MAX_COMMITS_WITHOUT_RESULTS = 64;
     private static final int MIN_SPAN = 16;
     private static final int MAX_SPAN = 1 << 12;
 
@@ -281,6 +282,34 @@ public final class TaskHistory {
                 .filter(transaction -> transaction.predatesCheckpoints() && isCommit(transaction))
                 .map(LoggedTransaction::getFirstOffset)
                 .findFirst();
+    }
+
+    /**
+     * Like {@link #findOldCommitOffset}, but passes up to {@link #MAX_COMMITS_WITHOUT_RESULTS} commits to reach the last
+     * transaction with results. An output loses only its tail, so that one shows whether the earlier ones are present.
+     */
+    CompletableFuture<Optional<Long>> findOldResultsOffset() {
+        Optional<Long> commitOffset = findOldCommitOffset();
+        if (commitOffset.isEmpty() || mirroredEndOffset > 0) {
+            return completedFuture(commitOffset);
+        }
+        Supplier<List<LoggedTransaction>> commits =
+                () -> transactions.headMap(commitOffset.get(), true).descendingMap().values().stream()
+                        .filter(transaction -> transaction.hasFirstBatch() && isCommit(transaction))
+                        .limit(MAX_COMMITS_WITHOUT_RESULTS + 1)
+                        .toList();
+        Supplier<Optional<Long>> found = () -> commits.get().stream()
+                .filter(commit -> !commit.getRanges().isEmpty())
+                .map(LoggedTransaction::getFirstOffset)
+                .findFirst();
+        return readBackWhile(() -> found.get().isEmpty() && commits.get().size() <= MAX_COMMITS_WITHOUT_RESULTS, -1)
+                // An operator's checkpoint has accepted the losses before it.
+                .thenApply(done -> found.get()
+                        .map(offset -> Math.max(
+                                offset,
+                                getCheckpoint().map(AuditCheckpoint::position).orElse(0L)))
+                        .filter(offset -> offset < commitOffset.get())
+                        .or(() -> commitOffset));
     }
 
     /** Gives the epochs that the commit at {@code commitOffset} and the checkpoints after it state. */

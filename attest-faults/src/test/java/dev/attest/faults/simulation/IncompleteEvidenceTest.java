@@ -223,6 +223,11 @@ class IncompleteEvidenceTest extends PlanTestBase {
                 .cluster()
                 .append(new ProducerRecord<>(
                         changelog.getName().topic(), 0, null, DamageGenerator.FOREIGN_TEXT.getBytes(UTF_8)));
+        var aborted = environment.cluster().beginTransaction();
+        for (int index = 0; index < 100; index++) {
+            aborted.append(new ProducerRecord<>(changelog.getName().topic(), 0, null, new byte[1]));
+        }
+        aborted.abort();
         publishHaltForLostCommits();
         AtomicBoolean interruptsDeletion = new AtomicBoolean(true);
         environment.cluster().addListener(new SimulatedCluster.Listener() {

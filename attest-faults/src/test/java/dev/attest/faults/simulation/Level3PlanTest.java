@@ -77,13 +77,32 @@ class Level3PlanTest extends PlanTestBase {
     }
 
     @Test
-    @KnownBug("halts after the loss")
     void newOwnerFindsALostResultBeforeTheLastCommit() {
+        assertLossIsFound(/* importCount= */ 1);
+
+        acceptEveryPlan(Recovery::resumeTasks);
+        importTotal(600);
+        runWorker();
+        runWorker();
+        assertThat(environment.readHalts()).as("halts after the recovery").isEmpty();
+    }
+
+    @Test
+    @KnownBug("halts after the loss")
+    void newOwnerFindsALostResultBeforeManyCommits() {
+        assertLossIsFound(/* importCount= */ 100);
+    }
+
+    private void assertLossIsFound(int importCount) {
         long outputOffset = output.getOffsets().end();
         processPayment("lost", 1);
-        importTotal(500);
-        runWorker();
-
+        machine.setEnabled(true);
+        runFor(20_000);
+        for (int index = 0; index < importCount; index++) {
+            importTotal(500 + index);
+            runFor(500);
+        }
+        stopWorker();
         output.truncateTo(outputOffset);
         runWorker();
 

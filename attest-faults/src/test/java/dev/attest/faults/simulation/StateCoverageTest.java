@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.InputRange;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.plan.Loss;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -95,6 +96,20 @@ class StateCoverageTest extends PlanTestBase {
 
         assertThat(reseedFrom(disk)).noneMatch(loss -> loss.kind() == Loss.Kind.INCOMPLETE_STATE);
         assertNextTotal(103);
+    }
+
+    @Test
+    @KnownBug("losses of a complete state")
+    void stateWhosePositionWasMovedBackToTheDivergenceLosesNothing() {
+        appendPayment("lost", 1);
+        runWorker();
+        getInput().truncateTo(getInput().getOffsets().end() - 1);
+        assertThat(recoverTask()).isEmpty();
+        runWorker();
+        StateDisk disk = machine.getDisk().copy(1);
+        continueWithAnotherMerchant();
+
+        assertThat(reseedFrom(disk)).as("losses of a complete state").isEmpty();
     }
 
     @ParameterizedTest
