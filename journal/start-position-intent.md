@@ -8,8 +8,10 @@
 
 **Fix.** A definition that fixes a start position waits for its intent in the store, as a removal does, and the intent has the offsets. A failover from an earlier snapshot prints that it processes the records before them. A recovery in place takes an intent that its workers have as agreed, so it keeps the offsets instead of resolving `end` again.
 
+A repin also takes an intent as agreed if a commit has its definition. Otherwise it stored a context without the start, and a later restore of an earlier snapshot read that input from its oldest record.
+
 **Cost.** While the store is unavailable, such a deployment waits, and the workers that have it run no task.
 
 **Not fixed.** The loss is printed, not avoided. That would need the records before the start in the intent, as [a tombstone has them](erasure-tails.md). The snapshot that follows each deployment ends it after seconds.
 
-**Tests.** In `StateContextTest`: `startPositionWaitsForTheStoreSoThatAFailoverPrintsItsLoss` and `startPositionIsRestoredFromItsIntent`.
+**Tests.** In `StateContextTest`: `startPositionWaitsForTheStoreSoThatAFailoverPrintsItsLoss`, `startPositionIsRestoredFromItsIntent` and `startPositionOfAnIntentSurvivesARepinForALaterRestore`.

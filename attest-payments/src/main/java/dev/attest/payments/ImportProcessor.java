@@ -204,7 +204,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
                     key,
                     "a failover has taken its total from results whose payments were not mirrored, so it can already"
                             + " include this balance. Import the row with the field in_total: true if the other cluster had"
-                            + " imported it before the merchant's last mirrored result, and else false");
+                            + " imported it before the merchant's last mirrored result with the status accepted, and else false");
             return;
         }
         updateTotal(merchant, currency, imported -> imported.withOpening(opening));

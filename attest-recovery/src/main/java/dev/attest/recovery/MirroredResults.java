@@ -318,7 +318,7 @@ final class MirroredResults {
 
     /** Returns the outcome, which refers to no connection. */
     Pairing getPairing() {
-        return new Pairing(digest, replayEndOffset, importedRange, importedCount, skippedRanges);
+        return new Pairing(digest, replayEndOffset, importedRange, importedCount, skippedRanges, comparesTimestamps);
     }
 
     /**
@@ -330,5 +330,6 @@ final class MirroredResults {
             long replayEndOffset,
             OffsetRange importedRange,
             long importedCount,
-            Map<TopicPartition, List<OffsetRange>> skippedRanges) {}
+            Map<TopicPartition, List<OffsetRange>> skippedRanges,
+            boolean comparesTimestamps) {}
 }

@@ -393,7 +393,7 @@ final class MirroredTask {
         OffsetRange range = pairing.importedRange();
         Deque<CompletableFuture<AppendResult>> appends = new ArrayDeque<>();
         try (RecordScanner results = new RecordScanner(log, output, range.start(), range.end());
-                SkippedRecords inputs = new SkippedRecords(log, format, pairing.skippedRanges())) {
+                SkippedRecords inputs = new SkippedRecords(log, format, pairing)) {
             long importIndex = 0;
             while (results.advance()) {
                 ConsumerRecord<byte[], byte[]> result = results.copyRecord();

@@ -31,8 +31,7 @@ final class SkippedRecords implements AutoCloseable {
                 next = ranges.getFirst().start() <= scanner.getOffset() ? scanner.copyRecord() : null;
             }
             ConsumerRecord<byte[], byte[]> record = next;
-            if (record == null
-                    || !result.isResultOf(TaskResults.parseInput(format, record), /* comparesTimestamps= */ false)) {
+            if (record == null || !result.isResultOf(TaskResults.parseInput(format, record), comparesTimestamps)) {
                 return null;
             }
             next = null;
@@ -41,11 +40,14 @@ final class SkippedRecords implements AutoCloseable {
     }
 
     private final ResultFormat format;
+    private final boolean comparesTimestamps;
     private final Map<Integer, Partition> partitions = new HashMap<>();
 
-    SkippedRecords(DamagedLog log, ResultFormat format, Map<TopicPartition, List<OffsetRange>> skippedRanges) {
+    SkippedRecords(DamagedLog log, ResultFormat format, MirroredResults.Pairing pairing) {
         this.format = format;
-        skippedRanges.forEach((input, ranges) -> partitions.put(input.partition(), new Partition(log, input, ranges)));
+        comparesTimestamps = pairing.comparesTimestamps();
+        pairing.skippedRanges()
+                .forEach((input, ranges) -> partitions.put(input.partition(), new Partition(log, input, ranges)));
     }
 
     /** Returns the value of the record of {@code result}, or null if the mirror lacks it. Call it for each result in order. Blocks. */

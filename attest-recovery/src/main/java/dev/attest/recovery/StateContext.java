@@ -129,14 +129,19 @@ final class StateContext {
         Optional<DefinitionHistory> later = streamContexts(state)
                 .sorted(Comparator.comparingInt(
                         context -> -context.replacedChangelogs().size()))
-                .map(context -> context.isIntent() && !hasWorkers(context.history())
+                .map(context -> context.isIntent()
+                                && !hasWorkers(context.history())
+                                && (committed == null || !context.history().isPrefixOf(committed))
                         ? removeLast(context.history())
                         : context.history())
                 .filter(candidate -> committed == null
                         ? state.getDefinitions()
                                 .isCoveredBy(candidate.definitions().get(0))
                         : committed.isPrefixOf(candidate))
-                .max(Comparator.comparingInt(DefinitionHistory::getLength));
+                .max(Comparator.comparingInt(DefinitionHistory::getLength)
+                        .thenComparingLong(candidate -> candidate.starts().stream()
+                                .filter(start -> !start.partitions().isEmpty())
+                                .count()));
         return later.orElseGet(() -> committed == null ? inferHistory(state) : committed);
     }
 

@@ -117,6 +117,9 @@ final class UnreplayedResults {
                 .orElse(resultCount);
         unprovenPairs.stream()
                 .filter(pair -> pair.result().index > firstMissingIndex)
+                // This cluster has written such a result after an earlier failover.
+                .filter(pair ->
+                        pair.result().summary.inputOffset() != pair.record().inputOffset())
                 .forEach(pair -> hasResult[pair.recordIndex()] = false);
         return listRanges(hasResult);
     }

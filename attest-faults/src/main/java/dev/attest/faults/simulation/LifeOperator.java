@@ -6,12 +6,11 @@ import dev.attest.backup.ErasureSteps;
 import dev.attest.backup.SnapshotCreation;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.HaltCause;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.life.LifeJob;
-import dev.attest.faults.simulation.life.SentRecord;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
-import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
 import dev.attest.plan.RefusalException;
 import dev.attest.program.RecordId;
@@ -19,51 +18,20 @@ import dev.attest.recovery.SnapshotRestore.TopicState;
 import dev.attest.runtime.Stall;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntPredicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the commands of a {@link LifeSimulation} in one region, follows the manual at each refusal, and tells the model of each loss. */
 record LifeOperator(
-        LifeRegion region, LifeJob job, @Nullable LifeImports imports) {
+        LifeRegion region, LifeJob job, @Nullable LifeImports imports, Supplier<UUID> lastStoredChangelog) {
     private static final Duration TIMEOUT = Duration.ofMillis(LifeRegion.TIMEOUT_MS);
     private static final int MAX_ATTEMPT_COUNT = 8;
-
-    /** These losses are possible as far as the command can know. The run has none of them, so the results must stay exact. */
-    private static final List<String> WARNINGS = List.of(
-            "has had an election",
-            "on this cluster are not applied to the snapshot",
-            "does not extend the consumer group's",
-            "lack the timestamps of their input",
-            "has no result. If it was recreated",
-            "the store lacks a later snapshot",
-            "nothing proves that each producer ID",
-            "has results whose input offsets do not ascend",
-            "They lack the imports and erasures of the cluster that has run since");
-
-    /** These excuse nothing either, but a removed input would be read from its start if it were added again. */
-    private static final List<String> MOVED_INPUT_WARNINGS = List.of(
-            "it has input positions of another or an unknown topic ID",
-            "if such an input was recreated",
-            "was recreated, so any records of the former topic");
-
-    private static final Pattern LOST_START =
-            Pattern.compile("its snapshot precedes the start position of (input-\\d+)");
-
-    /** A printed loss that leaves the model nothing to compare. It ends the run. */
-    static final class UnboundedLoss extends RuntimeException {
-        UnboundedLoss(Loss loss) {
-            super(loss.toString());
-        }
-    }
 
     private CommandRunner getRunner() {
         return new CommandRunner(region.environment, region.fleet, region.history);
@@ -191,40 +159,87 @@ record LifeOperator(
         for (int attempt = 1; ; attempt++) {
             try {
                 runCommand("restore", (process, recovery) -> region.restoreTasks(process, recovery, isFailover));
+                region.selectedChangelogId = null;
                 return;
             } catch (RefusalException e) {
                 String refusal = String.valueOf(e.getMessage());
-                if (attempt < MAX_ATTEMPT_COUNT && (refusal + region.refusals).contains("has had a window of")) {
-                    noteWayOn("the longest window", refusal);
-                    var unused = job.followAdvice(refusal + region.refusals);
-                    region.stopWorkers();
-                    region.refusals.clear();
-                    region.setApplication(job.createApplication(region.heldInputs));
-                    region.startWorkers();
-                    region.waitUntil("the workers' start", region::haveWorkersJoined);
-                    region.runFor(10_000);
-                    continue;
-                }
-                if (attempt < MAX_ATTEMPT_COUNT && upgradeWorkers(refusal)) {
-                    continue;
-                }
                 if (!isFailover && refusal.contains("--source-stopped") && !region.heldInputs.isEmpty()) {
                     noteWayOn("the failover again, because this region has no snapshot", refusal);
                     failOver();
                     return;
                 }
                 if (attempt == MAX_ATTEMPT_COUNT
-                        || !isFailover
-                        || !job.getModel().mayLackResults()
-                        || !skipMirroredResults()) {
-                    throw new AssertionError("no way on: " + e.getMessage() + "; " + region.describeProblems(), e);
+                        || !(lengthenWindow(refusal)
+                                || upgradeWorkers(refusal)
+                                || selectChangelog(refusal)
+                                || moveFormerCopies()
+                                || (isFailover && job.getModel().mayLackResults() && skipMirroredResults()))) {
+                    throw new AssertionError("no way on: " + refusal + "; " + region.describeProblems(), e);
                 }
             }
         }
     }
 
+    /** Returns whether {@code recover} has left a refused worker or a differing replay. */
+    boolean needsFollowUp() {
+        return !region.refusals.isEmpty()
+                || region.environment.readHalts().values().stream()
+                        .anyMatch(halt -> halt.cause() instanceof HaltCause.DifferingReplay);
+    }
+
+    void followUpRecovery() {
+        if (region.refusals.isEmpty()) {
+            noteWayOn("the acceptance of a differing replay", region.describeProblems());
+            runCommand("resume", (process, recovery) -> recovery.resumeTasks());
+        } else if (!lengthenWindow("")) {
+            throw new AssertionError("a worker was refused: " + region.refusals);
+        }
+    }
+
+    /** Restarts the workers with the longest window that the state has had, if {@code refusal} or that of a worker advises it. */
+    private boolean lengthenWindow(String refusal) {
+        String advice = refusal + region.refusals;
+        if (!advice.contains("has had a window of")) {
+            return false;
+        }
+        noteWayOn("the longest window", advice);
+        var unused = job.followAdvice(advice);
+        region.stopWorkers();
+        region.refusals.clear();
+        region.setApplication(job.createApplication(region.heldInputs));
+        region.startWorkers();
+        region.waitUntil("the workers' start", region::haveWorkersJoined);
+        region.runFor(10_000);
+        return true;
+    }
+
+    private boolean selectChangelog(String refusal) {
+        if (region.selectedChangelogId != null || !refusal.startsWith("nothing shows which snapshots")) {
+            return false;
+        }
+        noteWayOn("--changelog", refusal);
+        region.selectedChangelogId = lastStoredChangelog.get();
+        return true;
+    }
+
+    /** The store lacks any trace of a changelog that was lost directly after its first start, so its copies halt. */
+    private boolean moveFormerCopies() {
+        List<Machine> machines = region.listMachines().stream()
+                .filter(machine -> Stream.ofNullable(machine.getProcess())
+                        .flatMap(process -> Stream.ofNullable(process.getStatus()))
+                        .flatMap(status -> status.report().copies().stream())
+                        .anyMatch(copy ->
+                                copy.stall() != null && copy.stall().detail().contains("move them away")))
+                .toList();
+        for (Machine machine : machines) {
+            noteWayOn("a former copy moved away", machine.toString());
+            region.loseDisk(machine);
+        }
+        return !machines.isEmpty();
+    }
+
     /** Runs {@code attest recover skip} for each mirrored result that follows a lost import. Returns false if there is none. */
-    boolean skipMirroredResults() {
+    private boolean skipMirroredResults() {
         List<Stall> stalls = IntStream.range(0, region.getTaskCount())
                 .boxed()
                 .flatMap(task -> region.fleet.listCopies(task).stream())
@@ -235,6 +250,7 @@ record LifeOperator(
         for (Stall stall : stalls) {
             noteWayOn("skip of a mirrored result", stall.detail());
             RecordId record = RecordId.findInMessage(stall.detail()).orElseThrow();
+            job.getModel().excuseSkip(record.partition());
             String topic = record.getInput().topic();
             RecoverProcess process = region.createProcess();
             try (Log log = process.connectForWriting(region.environment.getTopics())) {
@@ -262,54 +278,6 @@ record LifeOperator(
     }
 
     private void acceptPlan(Plan plan) {
-        for (Loss loss : plan.losses()) {
-            region.environment
-                    .recorder()
-                    .note("life: printed loss: " + loss.kind().name().toLowerCase(Locale.ROOT), loss.toString());
-            if (WARNINGS.stream().anyMatch(loss.description()::contains)) {
-                region.environment.recorder().note("life: printed losses that excuse nothing", loss.toString());
-                continue;
-            }
-            if (loss.description().contains("can be another application's") && region.failoverCount > 1) {
-                throw new UnboundedLoss(loss);
-            }
-            if (MOVED_INPUT_WARNINGS.stream().anyMatch(loss.description()::contains) && job.forgetRemovedInputs()) {
-                region.environment
-                        .recorder()
-                        .note("life: printed losses for a removed input's position", loss.toString());
-                continue;
-            }
-            Matcher start = LOST_START.matcher(loss.description());
-            if (start.find()) {
-                region.environment.recorder().note("life: excused start positions", loss.toString());
-                job.getModel().cancelStart(start.group(1), loss.task());
-                continue;
-            }
-            IntPredicate isNamed = createFilter(loss);
-            if (IntStream.range(0, region.getTaskCount())
-                            .filter(task -> loss.task() == Loss.ALL_TASKS || loss.task() == task)
-                            .filter(task -> job.getModel().acceptLoss(loss.kind(), task, isNamed))
-                            .count()
-                    == 0) {
-                throw new AssertionError("needless loss: " + loss);
-            }
-        }
-    }
-
-    /** A loss with input ranges names no other record that the region has. */
-    private IntPredicate createFilter(Loss loss) {
-        Set<Integer> otherNumbers = new HashSet<>();
-        if (!loss.inputs().isEmpty()) {
-            for (var partition : region.listPartitions(region.environment.listExternalInputs())) {
-                partition.readCommitted(0).stream()
-                        .filter(record -> loss.inputs().stream()
-                                .noneMatch(range -> range.topic().equals(record.topic())
-                                        && range.partition() == record.partition()
-                                        && record.offset() >= range.startOffset()
-                                        && record.offset() < range.endOffset()))
-                        .forEach(record -> otherNumbers.add(SentRecord.readNumber(record)));
-            }
-        }
-        return number -> !otherNumbers.contains(number);
+        new LifeLosses(region, job).acceptPlan(plan);
     }
 }

@@ -40,6 +40,11 @@ final class LifeProducer {
         }
     }
 
+    String getKey(int task) {
+        return scheduler.drawElement(
+                keys.stream().filter(key -> model.getTask(key) == task).toList());
+    }
+
     long getEventTimeMs() {
         return eventTimeMs;
     }

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -103,6 +104,7 @@ final class LifeSimulation {
     private @Nullable LifeRegion waitingRegion;
     private boolean areSnapshotsBlocked;
     private long loadGeneration;
+    private @Nullable UUID lastStoredChangelogId;
 
     /** {@code trace} receives one line per event. */
     LifeSimulation(long seed, @Nullable Consumer<String> trace) {
@@ -148,9 +150,8 @@ final class LifeSimulation {
             startApplication();
             plannedSteps.forEach(this::runStep);
             probeState();
-        } catch (LifeOperator.UnboundedLoss e) {
-            recorder.note(
-                    "life: ended by a printed loss: results of two failovers look like another application's", "");
+        } catch (LifeModel.ExcusedFailure e) {
+            recorder.note("life: ended by a wrong result that a plan has printed: " + e.getMessage(), "");
         } catch (RuntimeException | AssertionError e) {
             throw new AssertionError(
                     (e instanceof AssertionError ? e.getMessage() : e.toString()) + "\n  after " + steps, e);
@@ -175,6 +176,7 @@ final class LifeSimulation {
                 && key.contains(region.getChangelogId().toString())
                 && snapshotDirectories.add(key.substring(0, key.lastIndexOf('/')))) {
             markMirrorMinimum();
+            lastStoredChangelogId = region.getChangelogId();
         }
     }
 
@@ -184,7 +186,7 @@ final class LifeSimulation {
     }
 
     private LifeOperator getOperator() {
-        return new LifeOperator(region, job, imports);
+        return new LifeOperator(region, job, imports, () -> Objects.requireNonNull(lastStoredChangelogId));
     }
 
     private void startApplication() {
@@ -512,9 +514,29 @@ final class LifeSimulation {
         }
         if (region.failoverCount > failoverCount) {
             endFailover();
+        } else if (!isRestore) {
+            endRecovery();
         } else if (scheduler.drawChance(0.5)) {
             waitForResults();
         }
+    }
+
+    /** {@code recover} ends before any worker starts, and before a replay is compared. */
+    private void endRecovery() {
+        // A lost control topic before the next commit is a known issue.
+        recorder.note("life: avoided: a further loss before the recovered tasks run", "");
+        stopLoad();
+        IntStream.range(0, taskCount)
+                .forEach(task -> producer.sendNewRecord(region.getCluster(), LifeJob.INPUT, producer.getKey(task)));
+        region.runFor(MARKER_DELAY_MS);
+        LifeOperator operator = getOperator();
+        for (int round = 0; round < 2 * taskCount; round++) {
+            region.waitUntil("the recovered tasks", () -> operator.needsFollowUp() || checkResults());
+            if (operator.needsFollowUp()) {
+                operator.followUpRecovery();
+            }
+        }
+        waitForResults();
     }
 
     /** Until the store has a longer window, its loss looks like the rollback of a canary. */
@@ -575,7 +597,18 @@ final class LifeSimulation {
         }
         updateWaitingRegion(target);
         runLoad();
-        target.waitUntil("the waiting region's first start", target::areTasksRunning);
+        target.waitUntil(
+                "the waiting region's first start", () -> target.areTasksRunning() || !target.refusals.isEmpty());
+        if (!target.refusals.isEmpty()) {
+            recorder.note("life: way on: a reset of the waiting region", target.refusals.get(0));
+            target.stopWorkers();
+            waitingRegion = null;
+            failOver();
+            return;
+        }
+        if (job.forgetRemovedInputs()) {
+            recorder.note("life: avoided: an input that is added again after a failover", "");
+        }
         region.stopWorkers();
         region.runFor(MARKER_DELAY_MS);
         checkResults();

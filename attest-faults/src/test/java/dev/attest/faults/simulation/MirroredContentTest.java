@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.ControlWriter;
 import dev.attest.faults.KnownBug;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.payments.ImportBatch;
@@ -17,6 +18,7 @@ import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
 import dev.attest.program.RecordId;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -189,6 +191,66 @@ class MirroredContentTest extends RegionTestBase {
         run.runFor(5_000);
         var results = region.readRecords(Region.OUTPUT, 0);
         return new String(results.get(results.size() - 1).value(), UTF_8);
+    }
+
+    /** Fails over with a result whose payment is not mirrored. The second region gets no snapshot. */
+    private void failOverWithAResultAlone() {
+        mirrorUpToSnapshot();
+        run.bucket.setInterceptor((process, operation, key, call) -> {
+            if (operation == SimulatedBucket.Operation.PUT && (key.endsWith(".run") || key.endsWith(".manifest"))) {
+                throw new IOException("the store accepts no snapshot");
+            }
+            call.apply();
+        });
+        sendPayment(run.source);
+        run.mirrorTopic(Region.OUTPUT, 1);
+        run.source.stopWorkers();
+        restoreTasks();
+    }
+
+    private void repeatFailover() {
+        loseChangelog(run.target, /* losesControl= */ true);
+        run.runFor(10_000);
+        new CommandRunner(run.target.environment, run.target.fleet, run.target.history)
+                .runCommand(
+                        "restore",
+                        StateDisk.createEmpty(0),
+                        (process, recovery) -> run.target.restoreTasks(process, recovery, /* isSourceStopped= */ true),
+                        plan -> {});
+    }
+
+    @Test
+    void repeatedFailoverKeepsThisClustersResultsAfterOneWithoutARecord() {
+        failOverWithAResultAlone();
+        // The offsets in this cluster's results then continue those of the source.
+        var aborted = run.target.getCluster().beginTransaction();
+        IntStream.range(0, 5)
+                .forEach(index -> aborted.append(new ProducerRecord<>(Region.INPUT, 0, new byte[1], new byte[1])));
+        aborted.abort();
+        sendPayment(run.target);
+        int resultCount = run.target.readRecords(Region.OUTPUT, 0).size();
+
+        repeatFailover();
+
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":6,");
+        assertThat(run.target.readRecords(Region.OUTPUT, 0)).hasSize(resultCount + 1);
+    }
+
+    @Test
+    void amountOfARetryIsNotTakenForThatOfAnUnmirroredPayment() {
+        failOverWithAResultAlone();
+        // The ID has expired, so this counts too.
+        String retry = "{\"payment_id\":\"p0\",\"amount_minor\":5,\"currency\":\"EUR\"}";
+        run.target
+                .getCluster()
+                .append(new ProducerRecord<>(
+                        Region.INPUT, 0, run.scheduler.getEpochMs(), "acme".getBytes(UTF_8), retry.getBytes(UTF_8)));
+        run.runFor(5_000);
+
+        repeatFailover();
+
+        importOpening(run.target, new Total(5_000, 1));
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":5009,");
     }
 
     private void loseImport(Total opening) {

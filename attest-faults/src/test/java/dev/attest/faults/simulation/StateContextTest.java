@@ -251,6 +251,43 @@ class StateContextTest {
     }
 
     @Test
+    void startPositionOfAnIntentSurvivesARepinForALaterRestore() {
+        first.sendRecords(VersionedRegion.SECOND_INPUT, 100);
+        first.runVersion();
+        takeLastSnapshot();
+        failWrites(key -> !key.endsWith("-intent"));
+        first.runVersion(SECOND_INPUT_FROM_END);
+        first.loseControlTopic();
+        first.recover();
+        failWrites(key -> !key.contains("/contexts/"));
+        first.startWorker(SECOND_INPUT_FROM_END);
+        loseEverything();
+
+        restoreCompleteState(SECOND_INPUT_FROM_END);
+
+        assertThat(first.processRecord()).isEqualTo("[31]");
+    }
+
+    @Test
+    @KnownBug("the count after two losses")
+    void startPositionSurvivesALostControlTopicDirectlyAfterARecovery() {
+        first.sendRecords(VersionedRegion.SECOND_INPUT, 100);
+        first.runVersion();
+        first.stopWorker();
+        StateDisk olderDisk = first.machine.getDisk().copy(1);
+        first.runVersion(SECOND_INPUT_FROM_END);
+        first.loseChangelog();
+        first.machine.replaceDisk(olderDisk);
+        first.recover();
+        first.loseControlTopic();
+
+        first.recover();
+        first.startWorker(SECOND_INPUT_FROM_END);
+
+        assertThat(first.processRecord()).as("the count after two losses").isEqualTo("[31]");
+    }
+
+    @Test
     void repinKeepsTheStartPositionForALaterStartWithoutState() {
         first.sendRecords(VersionedRegion.SECOND_INPUT, 100);
         first.runVersion(SECOND_INPUT_FROM_END);

@@ -27,7 +27,15 @@ public abstract class LifeModel {
     private final Map<String, Integer> erasureCounts = new HashMap<>();
     private final Map<String, Integer> startNumbers = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> cancelledStarts = new HashSet<>();
+    private final Map<Integer, String> reasonsByTask = new HashMap<>();
     private final List<List<Result>> resultsByTask = new ArrayList<>();
+
+    /** A wrong result of a task whose whole state a printed loss has named. The run cannot continue. */
+    public static final class ExcusedFailure extends RuntimeException {
+        ExcusedFailure(String reason) {
+            super(reason);
+        }
+    }
 
     /** {@code version} is the index of the latest deployment when the result was first seen. */
     record Result(SentRecord record, String value, int version) {}
@@ -53,6 +61,9 @@ public abstract class LifeModel {
     public boolean mayLackResults() {
         return false;
     }
+
+    /** Notes that {@code task} takes its totals from the mirrored results. */
+    public void excuseSkip(int task) {}
 
     public SentRecord addRecord(String topic, String key, String id, long amountMinor, long timestampMs) {
         SentRecord record = new SentRecord(
@@ -84,6 +95,11 @@ public abstract class LifeModel {
         cancelledStarts.add(Map.entry(topic, task));
     }
 
+    /** A printed loss names all of {@code task}. Its results are still checked, but a wrong one only ends the run. */
+    public void excuseTask(int task, String reason) {
+        reasonsByTask.put(task, reason);
+    }
+
     boolean precedesStart(SentRecord record) {
         return record.number() < startNumbers.getOrDefault(record.topic(), 0)
                 && !cancelledStarts.contains(Map.entry(record.topic(), getTask(record.key())));
@@ -110,6 +126,19 @@ public abstract class LifeModel {
      * @return whether each of those has its result
      */
     public boolean checkResults(
+            int task, List<ConsumerRecord<byte[], byte[]>> output, List<List<ConsumerRecord<byte[], byte[]>>> inputs) {
+        try {
+            return compareResults(task, output, inputs);
+        } catch (AssertionError e) {
+            String reason = reasonsByTask.get(task);
+            if (reason == null) {
+                throw e;
+            }
+            throw new ExcusedFailure(reason);
+        }
+    }
+
+    private boolean compareResults(
             int task, List<ConsumerRecord<byte[], byte[]>> output, List<List<ConsumerRecord<byte[], byte[]>>> inputs) {
         List<Result> results = resultsByTask.get(task);
         int firstNewIndex = results.size();

@@ -55,7 +55,7 @@ public final class PaymentsLifeModel extends LifeModel {
     /** By merchant and ID. */
     private final Map<List<String>, Imported> imports = new HashMap<>();
 
-    private final Set<String> merchantsWithOpening = new HashSet<>();
+    private final Map<String, Boolean> hasOpeningByMerchant = new HashMap<>();
     private final List<ExcusedId> excusedIds = new ArrayList<>();
 
     /** By task, the first record whose ID no printed loss lets expire late. */
@@ -91,14 +91,22 @@ public final class PaymentsLifeModel extends LifeModel {
                 List.of(row.merchant(), row.id()), (key, old) -> new Imported(row, old.firstNumber, Integer.MAX_VALUE));
     }
 
-    /** Returns whether the last result of {@code merchant} includes its opening balance. */
+    /** Returns whether the last accepted result of {@code merchant} includes its opening balance. */
     public boolean hasOpeningInResults(String merchant) {
-        return merchantsWithOpening.contains(merchant);
+        return hasOpeningByMerchant.getOrDefault(merchant, false);
     }
 
     @Override
     public boolean mayLackResults() {
         return hasDoubtedImport() || !excusedIds.isEmpty();
+    }
+
+    /** The task takes what its accepted replay lacks for an opening balance, which a later import replaces. */
+    @Override
+    public void excuseSkip(int task) {
+        if (excusedIds.stream().anyMatch(excused -> getTask(excused.merchant) == task)) {
+            excuseTask(task, "a skip after a differing replay");
+        }
     }
 
     private boolean hasDoubtedImport() {
@@ -124,7 +132,7 @@ public final class PaymentsLifeModel extends LifeModel {
         if (kind != Loss.Kind.INCOMPLETE_STATE) {
             return kind == Loss.Kind.MISSING_IMPORTS && hasDoubtedImport();
         }
-        // A replay decides otherwise only for an ID of a lost import, or for one that has had a shorter window.
+        // A replay decides otherwise only for an imported ID, or for one that has had a shorter window.
         Map<List<String>, Integer> firstNumbers = new HashMap<>();
         imports.forEach((id, imported) -> firstNumbers.put(id, imported.firstNumber));
         for (SentRecord record : getRecords()) {
@@ -133,12 +141,12 @@ public final class PaymentsLifeModel extends LifeModel {
             Integer firstNumber = firstNumbers.putIfAbsent(id, record.number());
             if (firstNumber != null && getTask(record.key()) == task && isNamed.test(record.number())) {
                 boolean hasShorterWindow = getMinWindowSeconds(firstNumber) < maxWindowsSeconds.get(getVersion());
-                if (hasShorterWindow || (imported != null && imported.certainNumber == Integer.MAX_VALUE)) {
+                if (hasShorterWindow || imported != null) {
                     excusedIds.add(new ExcusedId(record.key(), record.id(), countResults(task)));
                 }
             }
         }
-        return hasDoubtedImport() || getVersion() > 0;
+        return mayLackResults() || getVersion() > 0;
     }
 
     private long getMinWindowSeconds(int number) {
@@ -226,7 +234,7 @@ public final class PaymentsLifeModel extends LifeModel {
                 stamps.put(List.of(record.key(), record.id()), new Stamp(timeSeconds, record.number()));
                 liveTotals.put(record.key(), getLiveTotal(record).add(record.amountMinor(), 1));
             }
-            checkTotal(result, new Total(Long.parseLong(fields.group(3)), Long.parseLong(fields.group(4))));
+            checkTotal(result, isAccepted, new Total(Long.parseLong(fields.group(3)), Long.parseLong(fields.group(4))));
         }
 
         private Total getLiveTotal(SentRecord record) {
@@ -257,18 +265,19 @@ public final class PaymentsLifeModel extends LifeModel {
             Invariant.require(isAccepted ? mayBeAccepted : mayBeDuplicate, () -> record + detail);
         }
 
-        private void checkTotal(Result result, Total actual) {
+        private void checkTotal(Result result, boolean isAccepted, Total actual) {
             SentRecord record = result.record();
             Imported opening = record.erasureCount() == 0 ? imports.get(List.of(record.key(), "")) : null;
             Total balance = Total.ZERO;
-            merchantsWithOpening.remove(record.key());
             if (opening != null && record.number() >= opening.firstNumber) {
                 if (record.number() >= opening.certainNumber || actual.amountMinor > MIN_OPENING_MINOR / 2) {
                     balance = new Total(opening.row.totalMinor(), opening.row.paymentCount());
-                    merchantsWithOpening.add(record.key());
                 } else {
                     count("life: totals before a lost import is repeated");
                 }
+            }
+            if (isAccepted) {
+                hasOpeningByMerchant.put(record.key(), !balance.equals(Total.ZERO));
             }
             Total expected = getLiveTotal(record).add(balance.amountMinor, balance.count);
             if (excusedMerchants.remove(record.key())

@@ -136,6 +136,15 @@ class LifeModelTest {
         assertThat(Loss.Kind.values()).noneMatch(kind -> model.acceptLoss(kind, 0, number -> true));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void lossOfATaskExcusesNoOtherOne(int task) {
+        model.excuseTask(task, "a loss");
+        addResult(sendRecord("a", 0), "accepted", 2, 2);
+        assertThatThrownBy(this::checkResults)
+                .isInstanceOf(task == 0 ? LifeModel.ExcusedFailure.class : AssertionError.class);
+    }
+
     private void addVersion(int countsVersion, boolean hasExtraStore) {
         model = counter;
         counter.addVersion(new CounterVersion(countsVersion, hasExtraStore, List.of(LifeJob.INPUT), Set.of()));
