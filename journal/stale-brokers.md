@@ -31,6 +31,6 @@
 
 **In the simulation.** `StaleMetadataTest` adds a broker that answers from a view of up to 15 s ago: topic descriptions, the group's offsets, the offset lookups that no replica confirms, and fetches at its former end. It is no ordinary fault of the campaigns, because one more of those would change every seed's scenario.
 
-Its first version was harsher than the real client, in two ways. Of 2,100 runs, five reported a silent stall, because a cursor stayed at the deposed leader for the whole view; the real reader looks again after 5 s. Three halted with "lost commits" in a shared output. There the broker was deposed without an election, and still answered between two confirmed epochs, which probably gave a checkpoint too low a high watermark; that was not traced. The model now has the election, and a client that follows the successor. The other failures were [a real bug](stale-partition-count.md).
+Of its first 2,100 runs, 19 failed. Eleven were [a hidden partition](stale-partition-count.md). Three halted with "lost commits" in a shared output, because a deposed leader's end had gone into an audit's checkpoint; an audit now ends only if that end is above the results that it has read. Five reported a silent stall, because the model kept a cursor at the deposed leader for the whole view. The real reader looks again after 5 s, and now the model does too. It remains harsher than the real client, which sends no lookup to a leader whose successor it has had confirmed.
 
 The real reader's 5 s grow with the topics, to 20 s for 2,048 partitions, unless the broker list shows the change first. No stall is reported meanwhile.

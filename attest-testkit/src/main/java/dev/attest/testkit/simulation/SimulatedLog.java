@@ -280,7 +280,7 @@ public final class SimulatedLog implements Log {
 
     private <T> Optional<CompletableFuture<T>> askDeposedLeader(
             TopicPartition partition, Function<StaleBroker.Leader, T> lookup) {
-        return cluster.askStaleBroker(broker -> broker.findLeader(this, partition))
+        return cluster.askStaleBroker(broker -> broker.findLeader(partition))
                 .map(leader -> connection.call(
                         new Route(Route.Kind.ADMIN, partition), DELIVERY_TIMEOUT_MS, () -> lookup.apply(leader)));
     }
@@ -398,11 +398,9 @@ public final class SimulatedLog implements Log {
     public CompletableFuture<LeaderChanges> findLeaderChanges(
             TopicPartition partition, int sinceEpoch, long minOffset) {
         return connection.call(
-                new Route(Route.Kind.ADMIN, partition), DELIVERY_TIMEOUT_MS, createLeaderHandler(partition, leader -> {
-                    cluster.askStaleBroker(Function.identity())
-                            .ifPresent(broker -> broker.confirmLeader(this, partition));
-                    return leader.findLeaderChanges(sinceEpoch);
-                }));
+                new Route(Route.Kind.ADMIN, partition),
+                DELIVERY_TIMEOUT_MS,
+                createLeaderHandler(partition, leader -> leader.findLeaderChanges(sinceEpoch)));
     }
 
     @Override

@@ -4,10 +4,8 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PublishedOffset;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -24,9 +22,8 @@ public final class StaleBroker {
 
     private static final long IDLE_CHECK_DELAY_MS = 5_000;
 
-    private final Set<List<Object>> confirmations = new HashSet<>();
-    private final long startMs;
     private final Scheduler scheduler;
+    private final long startMs;
     private final double probability;
     private boolean isAlone = true;
     private final LogDescription description;
@@ -37,7 +34,7 @@ public final class StaleBroker {
     /**
      * Takes the present view of {@code cluster}.
      *
-     * @param isLeader selects the partitions that the broker has led, each of which gets a successor
+     * @param isLeader selects the partitions that the broker has led
      * @param coordinatesGroup whether it has coordinated the default consumer group
      * @param probability the share of the requests about these, and for metadata, that reach this broker
      */
@@ -52,11 +49,8 @@ public final class StaleBroker {
         description = cluster.describeTopics(List.copyOf(cluster.listTopics()));
         cluster.listPartitions().stream()
                 .filter(partition -> isLeader.test(partition.getName()))
-                .forEach(partition -> {
-                    leaders.put(
-                            partition.getName(), new Leader(partition.getOffsets(), partition.getLastStableOffset()));
-                    partition.electLeader();
-                });
+                .forEach(partition -> leaders.put(
+                        partition.getName(), new Leader(partition.getOffsets(), partition.getLastStableOffset())));
         groupOffsets = coordinatesGroup ? Map.copyOf(cluster.getGroupOffsets()) : null;
     }
 
@@ -82,20 +76,15 @@ public final class StaleBroker {
         return drawAnswer(new LogDescription(description.clusterId(), topics));
     }
 
-    /** A {@code client} that has had the leader confirmed knows the successor. */
     @Nullable
-    Leader findLeader(Object client, TopicPartition partition) {
-        return confirmations.contains(List.of(client, partition)) ? null : drawAnswer(leaders.get(partition));
-    }
-
-    void confirmLeader(Object client, TopicPartition partition) {
-        confirmations.add(List.of(client, partition));
+    Leader findLeader(TopicPartition partition) {
+        return drawAnswer(leaders.get(partition));
     }
 
     /** A reader looks the leader of an idle cursor up again after {@link #IDLE_CHECK_DELAY_MS}. */
     @Nullable
     Leader findFetchLeader(TopicPartition partition) {
-        return scheduler.getMonotonicMs() - startMs < IDLE_CHECK_DELAY_MS ? drawAnswer(leaders.get(partition)) : null;
+        return scheduler.getMonotonicMs() - startMs < IDLE_CHECK_DELAY_MS ? findLeader(partition) : null;
     }
 
     @Nullable
