@@ -23,6 +23,16 @@ One task had 10 million entries of one customer, 521 MB on disk. The worker had 
 | Of an unknown subject, which only scans | 9 s |
 | Of all 10 million entries | 49 s |
 
-At that rate a task with 5 GB of such entries pauses for about 90 s; that size was not run. The scan hashes every key because a tombstone has only the subject's hash. An index by hash would add a write to every new key, and was not built.
+[A benchmark](../experiments/erasure-pause/README.md) then filled one task with 100 million entries, 6.3 GB on disk, on the launcher's heap of 1,200 MB. It ran once, on 4 cores of a machine whose other cores were saturated. Each subject but one has 100 entries, and adjacent keys of one subject now share a hash.
+
+| Erasure | Pause of the task |
+| --- | --- |
+| Of an unknown subject | 19 s |
+| Of 100 entries | 20 s |
+| Of 10 million entries | 56 s |
+
+That run also showed a wrong diagnosis: the scan's commits advance no position, so the task reported `COMMIT_PENDING`. It now reports `RESTORING` and names the erasure (`ErasurePositionTest.longScanIsReportedAsAnErasureAndMovesNoTask`). We expected that stall to move the task to a standby, which would begin the scan again. In the simulation it did not.
+
+The scan hashes every key because a tombstone has only the subject's hash. An index by hash would add a write to every new key, and was not built.
 
 **Tests.** `ErasurePositionTest.successorFinishesThePagesBeforeItsFirstRecord`, `noReadSeesAPartOfThePages` and `erasureThatExceedsOneCommitWaitsForFeatureLevel5`.

@@ -21,6 +21,8 @@ Where the order stays in doubt, the plan prints a loss: a tombstone without tail
 - An erasure came too early if an earlier record had a timestamp two hours ahead, or was another producer's on the second cluster: the search ended at the first later timestamp, and counted that producer's records as the first cluster's. It now counts only the mirror's, passes other records within the tail, and without tails takes the last early record instead of the first late one. Another producer's record of the erased merchant between the mirror's is a printed loss. Test: `laterTimestampBeforeTheErasureDoesNotAdvanceIt`.
 - A withdrawn takeover undid the first region's erasure, because the second had overwritten its object. Each changelog now has its own, and a restore prefers the one with the snapshot's topics. Test: `withdrawnTakeoverKeepsTheErasureOfTheFirstRegion`.
 
+**The generator of an application's life** found that a library job's repeated tombstone was not stored again. The second region could take a snapshot before it had repeated the erasure, and a restore from that one had only the first cluster's offsets. The failover now stores each located tombstone, and a task stores every one that it repeats. Test: `StateContextTest.failoverOfALibraryJobStoresItsTombstone`.
+
 **Cost.** One read of each input partition for each position of an erasure, before its confirmation, and about 1 kB a partition in each stored tombstone. Not timed.
 
 **Tests.** `FailoverErasureTest`: `latePaymentWithoutAMirroredResultSurvivesAfterTransactions`, `latePaymentOnTheSecondClusterSurvives` and `latePaymentAfterATombstoneWithoutTailsIsAPrintedLoss`. `StateContextTest`: `failoverOfALibraryJobKeepsALateRecordThatHasFollowedAnErasure` and `restoreKeepsALateRecordOfARecreatedInputAfterAnErasure`.

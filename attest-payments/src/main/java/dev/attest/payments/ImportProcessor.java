@@ -249,7 +249,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
                     + current + ". The other cluster had an import that the snapshot lacks. 'attest recover skip' for"
                     + " this record takes the task's totals from the results. Then run that import again");
         }
-        var unused = acceptedIds.add(merchant, paymentId);
+        acceptedIds.renewId(merchant, paymentId);
         mirroredTotals.recordResult(key, current, total, amountMinor);
         totals.put(key, total);
         partitionCheck.addKey(merchant);

@@ -37,6 +37,13 @@ final class SeenIds {
         return add(ByteSlice.wrap(merchant), ByteSlice.wrap(paymentId));
     }
 
+    /** Adds an ID that another cluster has accepted. It is present if that cluster had a shorter window. */
+    void renewId(byte[] merchant, byte[] paymentId) {
+        if (!add(merchant, paymentId)) {
+            var unused = ids.restorePair(ByteSlice.wrap(merchant), ByteSlice.wrap(paymentId), task.getWriteTimeMs());
+        }
+    }
+
     /** Returns false if the ID is present. */
     boolean add(ByteSlice merchant, ByteSlice paymentId) {
         if (deferredTimeMs < 0) {

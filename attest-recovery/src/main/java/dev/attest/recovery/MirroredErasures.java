@@ -4,10 +4,12 @@ import dev.attest.control.ControlRecord;
 import dev.attest.execution.TaskTime;
 import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
+import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.Loss;
 import dev.attest.program.Erasure;
 import dev.attest.snapshot.StoredErasure;
 import dev.attest.store.InputProgress;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MirroredErasures {
     /** @param importIndex the number of imported results that precede it, or {@link Long#MAX_VALUE} for all */
-    private record Located(Erasure source, Map<TopicPartition, Long> offsets, long importIndex) {}
+    private record Located(StoredErasure source, Map<TopicPartition, Long> offsets, long importIndex) {}
 
     private final int task;
     private final InputProgress snapshotProgress;
@@ -90,6 +92,7 @@ final class MirroredErasures {
 
     private boolean hasSnapshotTopics(Erasure tombstone) {
         return offsets.keySet().stream()
+                .filter(input -> snapshotProgress.topicIds().containsKey(input.topic()))
                 .allMatch(input -> getPosition(tombstone, input).topicId().equals(getSnapshotTopicId(input)));
     }
 
@@ -149,7 +152,7 @@ final class MirroredErasures {
      * the snapshot's has offsets that only some results share, so those decide only at its own stream time.
      */
     private boolean followsTombstone(Erasure tombstone, TopicPartition input, long inputOffset, long streamTimeMs) {
-        return hasSnapshotTopics(tombstone) || streamTimeMs == tombstone.streamTimeMs()
+        return (hasSnapshotTopics(tombstone) || streamTimeMs == tombstone.streamTimeMs())
                 ? inputOffset >= getPosition(tombstone, input).offset()
                 : streamTimeMs > tombstone.streamTimeMs();
     }
@@ -157,7 +160,7 @@ final class MirroredErasures {
     private void visitResult(TopicPartition input, long inputOffset, long streamTimeMs, long importIndex) {
         while (!unlocated.isEmpty()
                 && followsTombstone(unlocated.element().tombstone(), input, inputOffset, streamTimeMs)) {
-            located.add(new Located(unlocated.remove().tombstone(), Map.copyOf(offsets), importIndex));
+            located.add(new Located(unlocated.remove(), Map.copyOf(offsets), importIndex));
             importOffsets.put(importIndex, -1L);
         }
         sourcePositions.put(input, new Erasure.Position(getSnapshotTopicId(input), inputOffset + 1));
@@ -187,7 +190,7 @@ final class MirroredErasures {
             StoredErasure erasure = unlocated.remove();
             Map<TopicPartition, Long> found = new HashMap<>();
             searches.forEach((input, search) -> found.put(input, findOffset(search, erasure, input)));
-            located.add(new Located(erasure.tombstone(), found, Long.MAX_VALUE));
+            located.add(new Located(erasure, found, Long.MAX_VALUE));
         }
         return searches.values().stream()
                 .flatMap(search -> search.findLoss().stream())
@@ -198,7 +201,7 @@ final class MirroredErasures {
         Erasure.Position position = getPosition(erasure.tombstone(), input);
         Erasure.Position previous = Objects.requireNonNull(sourcePositions.put(input, position));
         return search.findOffset(
-                position.topicId().equals(previous.topicId())
+                position.topicId().equals(previous.topicId()) || previous.offset() == 0
                         ? Math.max(0, position.offset() - previous.offset())
                         : ErasureSearch.UNKNOWN,
                 erasure.tombstone(),
@@ -215,16 +218,21 @@ final class MirroredErasures {
     }
 
     /**
-     * Writes the tombstones with this cluster's positions to the control topic. Blocks.
+     * Writes the tombstones with this cluster's positions to {@code store} and the control topic. The task can take a snapshot before it repeats them. Blocks.
      *
      * @param start the task's progress on this cluster, which applies to an input that is not mirrored
      * @param imports null unless the task compares its results
      */
-    void writeTombstones(DamagedLog log, InputProgress start, @Nullable TopicPartition imports, long importEndOffset) {
+    void writeTombstones(
+            DamagedLog log,
+            ObjectStore store,
+            InputProgress start,
+            @Nullable TopicPartition imports,
+            long importEndOffset) {
         located.stream()
                 .map(erasure -> {
                     SortedMap<String, Erasure.Position> positions = new TreeMap<>();
-                    erasure.source.positions().keySet().stream()
+                    erasure.source.tombstone().positions().keySet().stream()
                             .filter(name ->
                                     !log.isRemoved(name) && start.positions().containsKey(name))
                             .forEach(name -> positions.put(
@@ -240,10 +248,28 @@ final class MirroredErasures {
                                 new Erasure.Position(
                                         log.getTopicId(imports.topic()), offset < 0 ? importEndOffset : offset));
                     }
-                    return log.getControlWriter()
-                            .append(new ControlRecord.CommittedErasure(task, erasure.source.withPositions(positions)));
+                    Erasure tombstone = erasure.source.tombstone().withPositions(positions);
+                    storeTombstone(log, store, tombstone, erasure.source);
+                    return log.getControlWriter().append(new ControlRecord.CommittedErasure(task, tombstone));
                 })
                 .toList()
                 .forEach(log::readBack);
+    }
+
+    /** The task stores it again, so a store that this command may not write is no obstacle. */
+    private void storeTombstone(DamagedLog log, ObjectStore store, Erasure tombstone, StoredErasure source) {
+        try {
+            new StoredErasure(
+                            task,
+                            tombstone,
+                            log.getTopicId(log.getTopics().getChangelog()),
+                            log.getControl().getReplacedChangelogs().stream()
+                                    .sorted()
+                                    .toList(),
+                            source.tails())
+                    .writeTo(store, log.getTopics().applicationId());
+        } catch (IOException e) {
+            log.printLine("Cannot store the erasure " + tombstone.id() + ": " + e.getMessage());
+        }
     }
 }

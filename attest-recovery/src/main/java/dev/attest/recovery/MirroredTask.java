@@ -147,10 +147,9 @@ final class MirroredTask {
                     && store.windowSeconds() > 0
                     && agreement.getDefinition().getWindowSeconds(store) > store.windowSeconds()) {
                 addLoss(
-                        Loss.Kind.INCOMPLETE_STATE,
+                        Loss.Kind.LATE_EXPIRY,
                         "snapshot " + snapshot.entry().number() + " has a window of " + store.windowSeconds()
-                                + " s, and the workers a longer one. IDs that have expired since then count again. One that"
-                                + " was reused can keep its first time, so a late retry of it is accepted");
+                                + " s, and the workers a longer one. IDs that have expired since then count again");
             }
         }
     }
@@ -295,7 +294,7 @@ final class MirroredTask {
                     movePosition(log, progress, range.getKey(), range.getValue().start());
         }
         if (pairing == null) {
-            erasures.writeTombstones(log, progress, null, 0);
+            erasures.writeTombstones(log, snapshot.task().objects().store(), progress, null, 0);
             return progress;
         }
         return addResults(log, progress, pairing);
@@ -324,7 +323,7 @@ final class MirroredTask {
                 .partition();
         long importStart = FormerPositions.getOffset(located, imports.topic());
         long importEnd = Math.max(importStart, appendImports(log, format, output, results, imports, erasures));
-        erasures.writeTombstones(log, located, imports, importEnd);
+        erasures.writeTombstones(log, snapshot.task().objects().store(), located, imports, importEnd);
 
         TopicPartition input = inputRanges.keySet().iterator().next();
         long startOffset = FormerPositions.getOffset(located, input.topic());

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ErasureRunner implements ErasureQueue {
     private static final long PAGE_BYTES = 1 << 20;
+    private static final long SCAN_IDLE_MS = 1_000;
 
     /** Limits an erasure at feature level 4, whose commits cannot have {@link PartialErasures}. */
     private static final long MAX_SINGLE_COMMIT_BYTES = 64 << 20;
@@ -54,17 +55,18 @@ final class ErasureRunner implements ErasureQueue {
     private final List<Outcome> outcomes = new ArrayList<>();
     private @Nullable ErasurePosition holdingPosition;
     private @Nullable ErasureSubjects pendingSubjects;
-    private List<PartialErasures.Entry> due;
+    private List<Erasure> due;
 
     /** Those of {@link #due} that leave a tombstone, once some of their deletions are staged. */
-    private List<PartialErasures.Entry> partial;
+    private List<Erasure> partial;
 
     /** Those of {@link #due} that leave a tombstone even if the scan finds nothing. */
-    private List<PartialErasures.Entry> recorded;
+    private List<Erasure> recorded;
 
     private @Nullable ErasureScan scan;
     private boolean needsTombstoneStore;
     private long oversizedSinceMs = -1;
+    private long scanTimeMs = Long.MIN_VALUE;
 
     /** The timestamp of the last record that {@link #admitInput} has judged. */
     private long nextTimeMs = Long.MIN_VALUE;
@@ -103,7 +105,7 @@ final class ErasureRunner implements ErasureQueue {
 
     private void addErasure(Erasure erasure, Object key, Supplier<ErasurePosition> position) {
         if (scope.hasTombstone(erasure)
-                || partial.stream().anyMatch(entry -> entry.tombstone().id().equals(erasure.id()))) {
+                || partial.stream().anyMatch(entry -> entry.id().equals(erasure.id()))) {
             return;
         }
         if (!pending.containsKey(key)) {
@@ -127,6 +129,11 @@ final class ErasureRunner implements ErasureQueue {
     @Override
     public InputProgress saveField(InputProgress progress) {
         return new PartialErasures(partial).saveField(progress);
+    }
+
+    @Override
+    public boolean isScanning() {
+        return scanTimeMs != Long.MIN_VALUE && context.clock().getMonotonicMs() - scanTimeMs < SCAN_IDLE_MS;
     }
 
     boolean isActive() {
@@ -231,33 +238,29 @@ final class ErasureRunner implements ErasureQueue {
                         "an erasure has deleted only some of its entries, and this version of the application does not call"
                                 + " addErasure(). Deploy the previous version until the erasure has ended");
             }
-            scan = new ErasureScan(
-                    scope,
-                    stores,
-                    new ErasureSubjects(
-                            scope,
-                            applicationId,
-                            due.stream().map(PartialErasures.Entry::tombstone).toList()));
+            scan = new ErasureScan(scope, stores, new ErasureSubjects(scope, applicationId, due));
         }
         if (scan.getEntryCount() > MAX_REPEATED_ENTRY_COUNT && scope.findTombstones() == null) {
             needsTombstoneStore = true;
             return 1;
         }
         if (!scan.isComplete() && scan.getMatchBytes() < (canCommitPages() ? PAGE_BYTES : MAX_SINGLE_COMMIT_BYTES)) {
-            return scan.scanPage();
+            long units = scan.scanPage();
+            scanTimeMs = scan.isComplete() ? scanTimeMs : context.clock().getMonotonicMs();
+            return units;
         }
         return applyMatches(scan);
     }
 
     private boolean takeDueErasures() {
-        List<PartialErasures.Entry> taken = new ArrayList<>();
-        List<PartialErasures.Entry> tombstones = new ArrayList<>();
+        List<Erasure> taken = new ArrayList<>();
+        List<Erasure> tombstones = new ArrayList<>();
         for (Iterator<Group> groups = pending.values().iterator(); groups.hasNext(); ) {
             Group group = groups.next();
             if (group.position().precedesTime(nextTimeMs) || group.position().isReached()) {
                 groups.remove();
                 for (Erasure erasure : group.erasures()) {
-                    PartialErasures.Entry entry = createEntry(erasure, group.position());
+                    Erasure entry = createTombstone(erasure, group.position());
                     taken.add(entry);
                     if (!erasure.positions().isEmpty()) {
                         tombstones.add(entry);
@@ -278,32 +281,23 @@ final class ErasureRunner implements ErasureQueue {
         return true;
     }
 
-    private PartialErasures.Entry createEntry(Erasure erasure, ErasurePosition position) {
-        if (position.isRecorded()) {
-            // Only a failover gives a priority input a position. The store still has the other cluster's offsets.
-            return new PartialErasures.Entry(
-                    erasure,
-                    erasure.applicationId().isPresent()
-                            || inputs.stream()
-                                    .anyMatch(input -> input.getMode() == InputMode.PRIORITY
-                                            && erasure.positions().containsKey(input.getName())));
-        }
-        return new PartialErasures.Entry(
-                new Erasure(
+    private Erasure createTombstone(Erasure erasure, ErasurePosition position) {
+        return position.isRecorded()
+                ? erasure
+                : new Erasure(
                         erasure.id(),
                         erasure.subjectHash(),
                         getPositions(),
                         scope.getTime().getStreamTimeMs(),
-                        erasure.applicationId()),
-                /* isNew= */ true);
+                        erasure.applicationId());
     }
 
     /** Stages the deletions that {@code current} has found, and the tombstones if it is complete. Returns the units of work. */
     private long applyMatches(ErasureScan current) {
-        Map<Boolean, List<PartialErasures.Entry>> byTombstone = due.stream()
+        Map<Boolean, List<Erasure>> byTombstone = due.stream()
                 .collect(Collectors.partitioningBy(
-                        entry -> current.hasMatched(entry.tombstone().subjectHash()) || recorded.contains(entry)));
-        List<PartialErasures.Entry> applied = byTombstone.getOrDefault(true, List.of());
+                        entry -> current.hasMatched(entry.subjectHash()) || recorded.contains(entry)));
+        List<Erasure> applied = byTombstone.getOrDefault(true, List.of());
         ErasureTombstones tombstones = scope.findTombstones();
         if (!applied.isEmpty() && tombstones == null) {
             needsTombstoneStore = true;
@@ -318,16 +312,15 @@ final class ErasureRunner implements ErasureQueue {
             partial = applied;
             return units;
         }
-        for (PartialErasures.Entry entry : applied) {
+        for (Erasure entry : applied) {
             scope.getTransaction().begin();
-            Objects.requireNonNull(tombstones).addTombstone(entry.tombstone());
+            Objects.requireNonNull(tombstones).addTombstone(entry);
             scope.getTransaction().commit();
-            outcomes.add(new Outcome(
-                    entry.tombstone().id(), Optional.of(entry.tombstone()).filter(unused -> entry.isNew())));
+            outcomes.add(new Outcome(entry.id(), Optional.of(entry)));
         }
         byTombstone
                 .getOrDefault(false, List.of())
-                .forEach(entry -> outcomes.add(new Outcome(entry.tombstone().id(), Optional.empty())));
+                .forEach(entry -> outcomes.add(new Outcome(entry.id(), Optional.empty())));
         due = List.of();
         partial = List.of();
         scan = null;

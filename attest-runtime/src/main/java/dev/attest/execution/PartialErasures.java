@@ -6,17 +6,14 @@ import dev.attest.store.InputProgress;
 import java.util.List;
 
 /** The erasures of which a commit has only some deletions. Nothing may read that state before they end. It needs feature level 5. */
-public record PartialErasures(List<Entry> entries) {
+public record PartialErasures(List<Erasure> entries) {
     private static final CommitField<PartialErasures> FIELD = new CommitField<>(31, PartialErasures.class);
-
-    /** An erasure at its position. {@code isNew} says that the snapshot store lacks {@code tombstone}. */
-    public record Entry(Erasure tombstone, boolean isNew) {}
 
     public static boolean isPending(InputProgress progress) {
         return progress.fields().findField(FIELD.tag()) != null;
     }
 
-    static List<Entry> listEntries(InputProgress progress) {
+    static List<Erasure> listEntries(InputProgress progress) {
         PartialErasures erasures = progress.findField(FIELD);
         return erasures == null ? List.of() : erasures.entries;
     }

@@ -11,7 +11,7 @@ public interface ErasureQueue {
     /**
      * A staged erasure.
      *
-     * @param tombstone empty if the task had no entry of the subject, or has repeated a tombstone that is already published
+     * @param tombstone empty if the task had no entry of the subject. A repeated one is stored again, for this changelog
      */
     record Outcome(UUID id, Optional<Erasure> tombstone) {}
 
@@ -27,6 +27,9 @@ public interface ErasureQueue {
      * after its stream time, and at the latest follows all input that precedes this call.
      */
     void addTombstone(Erasure tombstone);
+
+    /** Returns whether an erasure has read or deleted entries within the last second. Its commits then advance no position. */
+    boolean isScanning();
 
     /** Takes the erasures that belong to the next {@link Execution#drain}. */
     List<Outcome> drainOutcomes();

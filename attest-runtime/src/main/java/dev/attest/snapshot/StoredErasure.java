@@ -70,16 +70,20 @@ public record StoredErasure(
                 .filter(tail -> !tail.hashes().isEmpty());
     }
 
-    /** Writes this object to the store at {@code uri}. Without tails, it replaces no object. */
+    /** Writes this object to the store at {@code uri}. */
     public CompletableFuture<?> writeTo(SnapshotService snapshots, URI uri, String applicationId) {
         return snapshots.createJob().runStep(() -> {
-            ObjectStore store = snapshots.getStore(uri);
-            String key = formatKey(applicationId);
-            if (tails.isPresent() || !hasObject(store, key)) {
-                store.putObject(key, ObjectContent.fromBytes(CODEC.encode(this)));
-            }
+            writeTo(snapshots.getStore(uri), applicationId);
             return true;
         });
+    }
+
+    /** Without tails, it replaces no object. Blocks. */
+    public void writeTo(ObjectStore store, String applicationId) throws IOException {
+        String key = formatKey(applicationId);
+        if (tails.isPresent() || !hasObject(store, key)) {
+            store.putObject(key, ObjectContent.fromBytes(CODEC.encode(this)));
+        }
     }
 
     private static boolean hasObject(ObjectStore store, String key) throws IOException {

@@ -399,6 +399,9 @@ final class ActiveTask implements Participant {
         if (repair.isActive()) {
             return Blockers.REWRITE;
         }
+        if (erasures.isScanning()) {
+            return Blockers.ERASURE;
+        }
         Stall upgrade = context.monitor().getInputCounts().findUpgradeStall();
         if (upgrade != null) {
             return upgrade;

@@ -21,6 +21,8 @@ final class Blockers {
 
     static final Stall REWRITE = new Stall(Cause.RESTORING, "the owner writes the state to the changelog again", 0);
 
+    static final Stall ERASURE = new Stall(Cause.RESTORING, "an erasure reads every key of the task's stores", 0);
+
     private static final Stall RELEASE =
             new Stall(Cause.SUSPENDED, "the last transaction or the release of the claim is not confirmed", 0);
 

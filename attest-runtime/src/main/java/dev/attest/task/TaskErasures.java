@@ -240,7 +240,7 @@ final class TaskErasures {
         long stagedCount = staged.isEmpty()
                 ? 0
                 : staged.stream()
-                        .filter(outcome -> outcome.tombstone().isPresent() || knownTombstones.contains(outcome.id()))
+                        .filter(outcome -> outcome.tombstone().isPresent())
                         .count();
         erasureCount += stagedCount;
         InputProgress progress = ErasureRewrite.saveAttribute(
@@ -270,6 +270,10 @@ final class TaskErasures {
         return erasures.hasRequest(outcome.id())
                 || !isPublished(outcome, erasures)
                 || control.getTask(partition).claims().size() != 1;
+    }
+
+    boolean isScanning() {
+        return queue.isScanning();
     }
 
     /** See {@link ErasureRewrite}. */

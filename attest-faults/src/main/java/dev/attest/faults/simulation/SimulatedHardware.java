@@ -40,6 +40,13 @@ final class SimulatedHardware implements SpeedProbe {
         recordReadCount = readCount;
     }
 
+    /** Charges {@code micros} if a task thread of this process is running. */
+    void chargeStep(long micros) {
+        if (isInTaskStep) {
+            busyUntilMicros = Math.max(busyUntilMicros, 1_000 * scheduler.getMonotonicMs()) + micros;
+        }
+    }
+
     void setSpeed(Speed newSpeed) {
         speed = newSpeed;
     }
@@ -95,7 +102,7 @@ final class SimulatedHardware implements SpeedProbe {
 
     /** Returns the milliseconds until the records processed so far are paid for. */
     private long chargeRecords() {
-        if (executions.isEmpty()) {
+        if (executions.isEmpty() && busyUntilMicros == 0) {
             return 0;
         }
         long count = executions.stream().mapToLong(Execution::getProcessedCount).sum();

@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
@@ -365,6 +366,59 @@ class ErasurePositionTest {
         waitForReports();
         requestUntilTimeout("first");
         return transaction;
+    }
+
+    /** Each key takes a millisecond, so the scan outlasts progress.timeout.ms. A successor would begin it again. */
+    @Test
+    void longScanIsReportedAsAnErasureAndMovesNoTask() {
+        int entryCount = 20_000;
+        AtomicInteger readCount = new AtomicInteger();
+        Application job = Application.builder()
+                .addOutput(REPORTS, Partitioning.SAME_AS_INPUT)
+                .addStore(ENTRIES)
+                .addInput(EVENTS, task -> record -> {
+                    for (int index = 0; index < Integer.parseInt(record.getValue()); index++) {
+                        task.getKeyValueStore(ENTRIES).put(record.getOffset() + "/" + index, 1L);
+                    }
+                    task.getOutput(REPORTS).emit(record.getKey(), "");
+                })
+                .addErasure(ENTRIES, key -> {
+                    readCount.incrementAndGet();
+                    run.getFleet()
+                            .listProcesses()
+                            .forEach(process -> process.getHardware().chargeStep(1_000));
+                    return key.getBytes(UTF_8);
+                })
+                .build();
+        run = new ChangingJobRun(
+                1,
+                job,
+                scenario -> scenario.taskCount() == 1
+                        && scenario.workerCount() == 2
+                        && scenario.settings().standbyCount() == 1
+                        && scenario.settings().progressTimeoutMs() == 3_000
+                        && scenario.settings().failureTimeoutMs() == 1_000
+                        && scenario.storeOptions().memtableBytes() >= 20_000);
+        run.startWorkers();
+        IntStream.range(0, entryCount / 10_000).forEach(index -> sendRecord(0, "bob", 10_000));
+        waitForReports();
+        run.runFor(10_000);
+
+        var erasure = run.getFleet().listProcesses().get(0).eraseSubject("unknown".getBytes(UTF_8));
+        run.waitUntil("the scan", () -> readCount.get() > 0);
+        long startMs = run.scheduler.getMonotonicMs();
+        sendRecord(0, "ann", 0);
+        run.runFor(5_000);
+        assertThat(run.getFleet().listCopies(0))
+                .filteredOn(copy -> copy.stall() != null)
+                .singleElement()
+                .satisfies(copy -> assertThat(copy.stall().detail()).contains("an erasure"));
+        run.waitUntil("the erasure", erasure::isDone);
+
+        assertThat(run.scheduler.getMonotonicMs() - startMs)
+                .as("the scan's duration")
+                .isGreaterThan(10_000);
+        assertThat(readCount.get()).as("keys that were read").isEqualTo(entryCount);
     }
 
     @Test

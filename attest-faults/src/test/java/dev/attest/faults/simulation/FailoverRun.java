@@ -62,13 +62,7 @@ final class FailoverRun {
         Scenario scenario = drawScenario(scheduler, scheduler.getRandom().nextInt(minTaskCount, maxTaskCount + 1));
         workload = new PaymentsWorkload(scheduler, scenario.taskCount()).enableResultFormat();
         template = new Environment(scheduler, scenario, new SimulatedCluster(scheduler), workload, recorder, bucket);
-        ledger = new PaymentLedger(
-                scheduler,
-                scheduler::getEpochMs,
-                workload.getProgram().getStores().stream()
-                        .mapToLong(StoreDefinition::windowSeconds)
-                        .max()
-                        .orElseThrow());
+        ledger = new PaymentLedger(scheduler, scheduler::getEpochMs, getWindowSeconds());
         bucket.setSettings(process -> new SnapshotSettings(Region.STORE, false, SNAPSHOT_INTERVAL_MS, RETENTION_MS));
         source = new Region(template, workload);
         topicChange.accept(source.getCluster());
@@ -131,6 +125,13 @@ final class FailoverRun {
     }
 
     /** Starts the workers of a new region, which wait. */
+    long getWindowSeconds() {
+        return workload.getProgram().getStores().stream()
+                .mapToLong(StoreDefinition::windowSeconds)
+                .max()
+                .orElseThrow();
+    }
+
     void startTarget() {
         startTarget(PaymentsWorkload::awaitCutover);
     }

@@ -76,7 +76,34 @@ class MirroredContentTest extends RegionTestBase {
         run.waitForRunningTasks(run.target);
         run.mirrorAll();
 
-        expectPlan(Loss.Kind.INCOMPLETE_STATE);
+        expectPlan(Loss.Kind.LATE_EXPIRY);
+    }
+
+    /** The source reuses an ID that has expired. The target has twice its window. */
+    @Test
+    void mirroredResultRenewsAnIdThatIsPresent() {
+        run = new FailoverRun(/* seed= */ 5, 1, 1);
+        assertThat(run.getWindowSeconds()).isGreaterThan(4);
+        long startMs = run.scheduler.getEpochMs();
+        long windowMs = 1000 * run.getWindowSeconds();
+        sendPayment(run.source, "reused", startMs);
+        run.waitForSnapshots();
+        run.waitForSnapshots();
+        rejectSourceWrites();
+        run.startTarget(workload -> workload.awaitCutover(/* windowFactor= */ 2));
+        run.waitForRunningTasks(run.target);
+        run.mirrorAll();
+        run.runFor(3 * windowMs + 10_000);
+        assertThat(sendPayment(run.source, "reused", startMs + windowMs + 2_000))
+                .contains("accepted");
+        run.source.stopWorkers();
+        run.mirrorTopic(Region.OUTPUT, Long.MAX_VALUE);
+        restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan()
+                .computeHash());
+
+        assertThat(sendPayment(run.target, "reused", startMs + 2 * windowMs + 2_000))
+                .contains("duplicate");
     }
 
     private void deleteRecords(Region region) {
@@ -184,10 +211,14 @@ class MirroredContentTest extends RegionTestBase {
 
     /** Returns the result, once the region has written it. */
     private String sendPayment(Region region) {
-        String value = "{\"payment_id\":\"p" + paymentCount++ + "\",\"amount_minor\":2,\"currency\":\"EUR\"}";
+        return sendPayment(region, "p" + paymentCount++, run.scheduler.getEpochMs());
+    }
+
+    private String sendPayment(Region region, String id, long timestampMs) {
+        String value = "{\"payment_id\":\"" + id + "\",\"amount_minor\":2,\"currency\":\"EUR\"}";
         region.getCluster()
                 .append(new ProducerRecord<>(
-                        Region.INPUT, 0, run.scheduler.getEpochMs(), "acme".getBytes(UTF_8), value.getBytes(UTF_8)));
+                        Region.INPUT, 0, timestampMs, "acme".getBytes(UTF_8), value.getBytes(UTF_8)));
         run.runFor(5_000);
         var results = region.readRecords(Region.OUTPUT, 0);
         return new String(results.get(results.size() - 1).value(), UTF_8);

@@ -51,6 +51,12 @@ abstract class RegionTestBase {
     }
 
     void processWithoutSnapshot(int paymentCount) {
+        rejectSourceWrites();
+        run.sendPayments(run.source, paymentCount);
+        run.runUntil(run.source::hasAllResults, run.source);
+    }
+
+    void rejectSourceWrites() {
         run.bucket.setInterceptor((process, operation, key, call) -> {
             if (operation == SimulatedBucket.Operation.PUT
                     && run.source.fleet.listProcesses().contains(process)) {
@@ -59,8 +65,6 @@ abstract class RegionTestBase {
             call.apply();
         });
         run.runFor(1_000);
-        run.sendPayments(run.source, paymentCount);
-        run.runUntil(run.source::hasAllResults, run.source);
     }
 
     void restoreTasks(String... acceptedHashes) {

@@ -24,6 +24,7 @@ import dev.attest.recovery.Repin;
 import dev.attest.recovery.Resume;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.Stall;
+import dev.attest.snapshot.StoredErasure;
 import dev.attest.store.FeatureLevel;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -594,6 +595,20 @@ class StateContextTest {
                 .containsOnly(Loss.Kind.REPEATED_RESULTS);
 
         assertThat(second.processRecord()).isEqualTo("[2]");
+    }
+
+    @Test
+    void failoverOfALibraryJobStoresItsTombstone() throws IOException {
+        eraseAfterTheLastSnapshot();
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+        copyTopics(second);
+
+        second.restore(/* isFailover= */ true);
+
+        assertThat(StoredErasure.readAll(bucket.connect(null), "app"))
+                .extracting(StoredErasure::changelogId)
+                .containsExactlyInAnyOrder(first.region.getChangelogId(), second.region.getChangelogId());
     }
 
     @Test
