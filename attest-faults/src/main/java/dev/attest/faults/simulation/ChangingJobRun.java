@@ -9,6 +9,7 @@ import dev.attest.control.ControlWriter;
 import dev.attest.control.WorkerId;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.faults.simulation.history.Coverage;
+import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.TaskModel;
 import dev.attest.faults.simulation.workload.Workload;
@@ -160,7 +161,8 @@ final class ChangingJobRun {
     }
 
     RecoverProcess createCommand() {
-        return new RecoverProcess(environment, fleet, null, StateDisk.createEmpty(0));
+        return new RecoverProcess(
+                environment, fleet, new History(environment.workload(), /* taskCount= */ 0), StateDisk.createEmpty(0));
     }
 
     void runFor(long durationMs) {

@@ -19,7 +19,6 @@ import dev.attest.runtime.Stall;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -254,14 +253,7 @@ record LifeOperator(
             String topic = record.getInput().topic();
             RecoverProcess process = region.createProcess();
             try (Log log = process.connectForWriting(region.environment.getTopics())) {
-                var decision = new RecordDecision(
-                        record,
-                        Objects.requireNonNull(region.getCluster()
-                                        .describeTopics(List.of(topic))
-                                        .topics()
-                                        .get(topic))
-                                .id(),
-                        RecordDecision.Action.SKIP);
+                var decision = new RecordDecision(record, region.getTopicId(topic), RecordDecision.Action.SKIP);
                 var unused = process.getScheduling()
                         .waitForResult(
                                 "the decision",

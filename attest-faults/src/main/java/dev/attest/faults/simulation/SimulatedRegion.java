@@ -14,6 +14,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -60,11 +61,12 @@ class SimulatedRegion {
     }
 
     UUID getChangelogId() {
-        String changelog = environment.getTopics().getChangelog();
-        return getCluster()
-                .describeTopics(List.of(changelog))
-                .topics()
-                .get(changelog)
+        return getTopicId(environment.getTopics().getChangelog());
+    }
+
+    UUID getTopicId(String topic) {
+        return Objects.requireNonNull(
+                        getCluster().describeTopics(List.of(topic)).topics().get(topic))
                 .id();
     }
 

@@ -283,10 +283,8 @@ final class WorkerProcess {
             environment.recorder().record(new Event.FirstStartRefused(name));
             endProcess();
             onExit.run();
-        } else if (failure.getCause() instanceof ConfigurationException refusal
-                        && environment.workload().acceptRefusal(String.valueOf(refusal.getMessage()))
-                || failure instanceof ConfigurationException
-                        && environment.workload().acceptRefusal(String.valueOf(failure.getMessage()))) {
+        } else if ((failure instanceof ConfigurationException || failure.getCause() instanceof ConfigurationException)
+                && environment.workload().acceptRefusal(String.valueOf(failure.getMessage()))) {
             environment.recorder().note("worker refused", name + ": " + failure.getMessage());
             endProcess();
             onExit.run();
