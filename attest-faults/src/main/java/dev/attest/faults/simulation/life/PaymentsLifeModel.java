@@ -130,7 +130,10 @@ public final class PaymentsLifeModel extends LifeModel {
             return true;
         }
         if (kind != Loss.Kind.INCOMPLETE_STATE) {
-            return kind == Loss.Kind.MISSING_IMPORTS && hasDoubtedImport();
+            // The model already permits an expired ID to return under a longer window.
+            return kind == Loss.Kind.LATE_EXPIRY
+                    ? getVersion() > 0
+                    : kind == Loss.Kind.MISSING_IMPORTS && hasDoubtedImport();
         }
         // A replay decides otherwise only for an imported ID, or for one that has had a shorter window.
         Map<List<String>, Integer> firstNumbers = new HashMap<>();
