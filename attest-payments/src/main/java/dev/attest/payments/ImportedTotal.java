@@ -63,7 +63,8 @@ record ImportedTotal(@Nullable Total importedOpening, List<RestoredTotal> restor
         }
         if (unknownCount == 1 && findOpening() != null) {
             return "a backup of export version 1 does not state the opening balance that an imported total replaces."
-                    + " Send a correction as a payment, or restore a backup that this release has written";
+                    + " Send a correction as a payment, or restore a backup that this release has written."
+                    + " That omits it too if a failover has left it in doubt, until the exported application imports it with in_total";
         }
         return importedOpening == null && streamRestoredOpenings().distinct().count() > 1
                 ? "two tasks of the backup have different opening balances. Import the right one as a total, then import the backup again"

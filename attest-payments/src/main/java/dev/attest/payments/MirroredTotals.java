@@ -1,6 +1,8 @@
 package dev.attest.payments;
 
 import dev.attest.api.KeyValueStore;
+import dev.attest.api.ReadOnlyKeyValueStore;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
 
@@ -10,6 +12,10 @@ import java.util.OptionalLong;
  */
 final class MirroredTotals {
     private static final byte[] MARK = {1};
+
+    /** The mark of a total that certainly includes a lost opening balance, of which only the payment count is known. */
+    private static final byte[] LOST_MARK = {2};
+
     private static final int LOWER_CASE_BIT = 0x20;
 
     private final KeyValueStore<byte[], byte[]> importedTotals;
@@ -40,7 +46,8 @@ final class MirroredTotals {
                             opening.paymentCount() + change.paymentCount()));
         }
         if (amountMinor.isEmpty()) {
-            importedTotals.put(encodeMarkKey(key), MARK);
+            importedTotals.put(
+                    encodeMarkKey(key), change.equals(Total.ZERO) && !hasLostOpening(key) ? MARK : LOST_MARK);
         }
     }
 
@@ -53,15 +60,31 @@ final class MirroredTotals {
             return false;
         }
         Total recorded = getOpening(key);
-        return recorded.paymentCount() == opening.paymentCount() && !recorded.equals(opening);
+        return (recorded.paymentCount() == opening.paymentCount() || hasLostOpening(key)) && !recorded.equals(opening);
     }
 
-    /** Ends the doubt about {@code key} on the operator's statement. */
-    void applyStatement(byte[] key, Total opening, boolean isInTotal) {
+    private boolean hasLostOpening(byte[] key) {
+        return Arrays.equals(importedTotals.get(encodeMarkKey(key)), LOST_MARK);
+    }
+
+    /** Returns whether {@code importedTotals} has a doubt about the opening balance of {@code key}. */
+    static boolean isMarked(ReadOnlyKeyValueStore<byte[], byte[]> importedTotals, byte[] key) {
+        return importedTotals.get(encodeMarkKey(key)) != null;
+    }
+
+    /**
+     * Ends the doubt about {@code key} if the operator's statement does. Returns false if the total includes a later balance than
+     * {@code opening}, which must then not apply.
+     */
+    boolean applyStatement(byte[] key, Total opening, boolean isInTotal) {
+        if (hasLostOpening(key) && (!isInTotal || getOpening(key).paymentCount() != opening.paymentCount())) {
+            return !isInTotal;
+        }
         if (isInTotal && isUnverified(key, opening)) {
             setOpening(key, opening);
         }
         clearMark(key);
+        return true;
     }
 
     void clearMark(byte[] key) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A total of one task of a backup.
  *
  * @param opening the imported opening balance that {@code total} includes, or null if it has none or that is unknown
- * @param isOpeningKnown false for a backup of export version 1
+ * @param isOpeningKnown false for a backup of export version 1, and for a total that a failover has left in doubt
  */
 public record RestoredTotal(
         int sourcePartition, Total total, @Nullable Total opening, boolean isOpeningKnown) {
@@ -22,14 +22,13 @@ public record RestoredTotal(
 
     /** Returns {@code row}, which is one of {@code state}, with its opening balance. */
     public static RestoredTotal fromState(CommittedState state, int partition, MerchantTotal row) {
-        ImportedTotal imported = readImportedTotal(state, row);
-        return new RestoredTotal(partition, row.total(), imported.findOpening(), imported.isOpeningKnown());
-    }
-
-    private static ImportedTotal readImportedTotal(CommittedState state, MerchantTotal row) {
-        return ImportedTotal.decodeValue(state.getKeyValueStore(Payments.IMPORTED_TOTALS)
-                .get(TotalKeys.encodeKey(
-                        row.merchant().getBytes(UTF_8), row.currency().getBytes(UTF_8))));
+        var importedTotals = state.getKeyValueStore(Payments.IMPORTED_TOTALS);
+        byte[] key = TotalKeys.encodeKey(
+                row.merchant().getBytes(UTF_8), row.currency().getBytes(UTF_8));
+        ImportedTotal imported = ImportedTotal.decodeValue(importedTotals.get(key));
+        return MirroredTotals.isMarked(importedTotals, key)
+                ? new RestoredTotal(partition, row.total(), null, /* isOpeningKnown= */ false)
+                : new RestoredTotal(partition, row.total(), imported.findOpening(), imported.isOpeningKnown());
     }
 
     void writeFields(ByteBuffer output) {

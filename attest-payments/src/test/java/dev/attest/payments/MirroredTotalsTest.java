@@ -63,6 +63,18 @@ class MirroredTotalsTest {
     }
 
     @Test
+    void exportOmitsAnOpeningBalanceThatIsInDoubt() {
+        importResult(new Total(5_002, 11), OptionalLong.empty());
+
+        RestoredTotal exported = driver.readCommitted(
+                0,
+                state -> RestoredTotal.fromState(
+                        state, 0, MerchantTotal.scanTotals(state).findFirst().orElseThrow()));
+
+        assertThat(exported).isEqualTo(new RestoredTotal(0, new Total(5_002, 11), null, /* isOpeningKnown= */ false));
+    }
+
+    @Test
     void refusalEndsWithItsImportTopic() {
         ImportLedger refused =
                 ImportLedger.decodeValue(null).withMarkerOffset(7).withRefusal(9, "overflow");

@@ -2,8 +2,11 @@ package dev.attest.backup;
 
 import dev.attest.control.ControlReader;
 import dev.attest.control.ErasureCall;
+import dev.attest.execution.InputPhase;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.migration.ApplicationTasks;
+import dev.attest.plan.RefusalException;
 import dev.attest.program.Erasure;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.RecoveryEnvironment;
@@ -38,6 +41,7 @@ public final class ErasureSteps {
                 return control.isCaughtUp();
             });
 
+            requireStartedInput(source);
             String subjectHash = Erasure.hashSubject(topics.applicationId(), subject);
             ErasureCall call = ErasureCall.createForCommand(
                     new ErasureCall.Caller(
@@ -71,6 +75,15 @@ public final class ErasureSteps {
                                 + " Run the command again to erase that too.");
             }
             return call.getTombstones(subjectHash);
+        }
+    }
+
+    /** The request would follow the whole replay, and so delete what the subject pays until then. All tasks wait together. */
+    private static void requireStartedInput(ChangelogSource source) {
+        if (InputPhase.isAwaitingInput(ApplicationTasks.readLastProgress(source, 0))) {
+            throw new RefusalException(
+                    "the application waits for a failover or a cut-over. Erase the subject in the running"
+                            + " application, whose erasures a failover and a restore repeat, or here after the cut-over");
         }
     }
 

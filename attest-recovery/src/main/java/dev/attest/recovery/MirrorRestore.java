@@ -7,7 +7,9 @@ import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.RecoveryState;
 import dev.attest.execution.InputPhase;
+import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;
+import dev.attest.program.Erasure;
 import dev.attest.runtime.RandomIds;
 import dev.attest.snapshot.ChangelogIndex;
 import dev.attest.snapshot.StoredChangelog;
@@ -101,6 +103,7 @@ final class MirrorRestore {
         log.addStep(
                 "record in the store that this cluster takes over from " + sourceIds,
                 () -> sourceIds.forEach(this::writeTakeover));
+        removeErasureRequests(tasks.size());
         log.addStep("halt " + tasks.size() + " waiting task(s)", () -> haltTasks(tasks));
         new StateContext(
                         log,
@@ -118,6 +121,26 @@ final class MirrorRestore {
                 () -> ParallelTasks.runEach(log, tasks, MirrorRestore::requireStoppedMirror));
         log.addStep("make every task report its partitioners again", this::resetCandidates);
         log.addStep("clear their halts", () -> ParallelTasks.runEach(log, tasks, MirrorRestore::releaseTask));
+    }
+
+    /** A request to the waiting tasks would follow their replay, and so delete later entries. A caller that still waits repeats it. */
+    private void removeErasureRequests(int waitingCount) {
+        if (waitingCount < log.getSource().getPartitionCount()) {
+            return;
+        }
+        for (Erasure request : log.getControl().getErasures().listRequests()) {
+            log.addLoss(
+                    Loss.Kind.INCOMPLETE_STATE,
+                    Loss.ALL_TASKS,
+                    /* isAccepted= */ false,
+                    "the erasure " + request.id()
+                            + " was requested on this cluster while it waited, and is not applied. Repeat"
+                            + " it afterwards, unless the other cluster has erased that subject");
+            log.addStep(
+                    "remove the request of erasure " + request.id(),
+                    () -> log.readBack(
+                            log.getControlWriter().appendTombstone(new ControlRecord.ErasureRequest(request))));
+        }
     }
 
     /** No task waits, so the snapshots of another cluster are another environment's, or the operator has made a mistake. */

@@ -376,6 +376,10 @@ final class MirroredTask {
             if (last != null) {
                 progress = FormerResults.recordPartitionResult(
                         progress, name, last, range.getValue().start());
+            } else if (range.getKey().partition() != partition && hasEarlierResults) {
+                // The earlier records precede the start position, or their results have expired.
+                long offset = range.getValue().start();
+                progress = new HandoverState(offset, offset, /* isFinal= */ true).replaceAttribute(progress, name);
             }
         }
         return progress;

@@ -2,14 +2,18 @@ package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.backup.ErasureSteps;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.objectstore.ObjectContent;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
+import dev.attest.program.Erasure;
 import dev.attest.snapshot.StoredErasure;
 import dev.attest.store.io.RecordCodec;
 import java.io.IOException;
@@ -17,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -258,5 +263,28 @@ class FailoverErasureTest extends RegionTestBase {
         sendPayments(run.source, 1, "EUR");
         var results = run.source.readRecords(Region.OUTPUT, 0);
         assertThat(new String(results.get(results.size() - 1).value(), UTF_8)).contains("\"total_minor\":1,");
+    }
+
+    @Test
+    void erasureInTheWaitingRegionDeletesNoLaterPayment() {
+        mirrorLastSnapshot();
+        assertThatThrownBy(() -> ErasureSteps.eraseSubject(
+                        run.target.createProcess(), "acme".getBytes(UTF_8), Duration.ofSeconds(5)))
+                .hasMessageContaining("waits for a failover");
+        // A library call, or the command of release 0.4.0, leaves its request.
+        var unused = new ControlWriter(
+                        run.target.getCluster().connect(),
+                        run.target.environment.getTopics().getControl())
+                .append(new ControlRecord.ErasureRequest(
+                        Erasure.createRequest(new UUID(1, 1), Erasure.hashSubject("app", "acme".getBytes(UTF_8)))));
+        sendPayments(run.source, 2, "EUR");
+        run.source.stopWorkers();
+        run.mirrorAll();
+
+        restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan()
+                .computeHash());
+
+        assertThat(readNextResult("EUR")).contains("\"total_minor\":3,");
     }
 }

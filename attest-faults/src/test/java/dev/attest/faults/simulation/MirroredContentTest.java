@@ -310,8 +310,36 @@ class MirroredContentTest extends RegionTestBase {
         loseImport(new Total(5_000, 10));
         run.sendPayments(run.target, 1);
         run.mirrorAll();
-        assertThatThrownBy(this::restoreTasks).hasMessageContaining("FAILED_RECORD");
+        restorePastALostImport();
+        importOpening(run.target, new Total(5_000, 10));
 
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":5006,\"payment_count\":13,");
+    }
+
+    /** The result, whose payment is not mirrored, has only the second balance's payment count. */
+    @Test
+    void earlierOfTwoLostBalancesDoesNotCount() {
+        List<Total> openings = List.of(new Total(2_000, 5), new Total(3_000, 7));
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(0);
+        openings.forEach(opening -> importOpening(run.source, opening));
+        sendPayment(run.source);
+        run.source.stopWorkers();
+        run.mirrorTopic(Region.OUTPUT, Long.MAX_VALUE);
+        restorePastALostImport();
+
+        for (Total opening : openings) {
+            importOpening(run.target, opening);
+            ImportBatch batch = new ImportBatch();
+            batch.addStatedTotal("acme".getBytes(UTF_8), "EUR".getBytes(UTF_8), opening, /* isInTotal= */ true);
+            run.target.getCluster().append(new ProducerRecord<>(IMPORTS, 0, 0L, null, batch.toByteArray()));
+        }
+
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":3004,\"payment_count\":9,");
+    }
+
+    private void restorePastALostImport() {
+        assertThatThrownBy(this::restoreTasks).hasMessageContaining("FAILED_RECORD");
         RecoverProcess process = run.target.createProcess();
         Topics topics = run.target.environment.getTopics();
         var topicId = run.target
@@ -328,8 +356,5 @@ class MirroredContentTest extends RegionTestBase {
         }
         run.runFor(10_000);
         restoreTasks();
-
-        importOpening(run.target, new Total(5_000, 10));
-        assertThat(sendPayment(run.target)).contains("\"total_minor\":5006,\"payment_count\":13,");
     }
 }
