@@ -44,7 +44,11 @@ class PreflightIT {
 
     @Test
     void acceptsTheOptionsOfAWorker() {
-        first.runCommand("preflight", OUTPUT_OPTION, "--state-directory=" + directory.resolve("state"))
+        first.runCommand(
+                        "preflight",
+                        OUTPUT_OPTION,
+                        "--state-directory=" + directory.resolve("state"),
+                        "--snapshot-store=" + directory.toUri())
                 .requireExitCode(0);
     }
 
@@ -55,6 +59,14 @@ class PreflightIT {
 
         assertReportsProblem(
                 first.runCommand("preflight", OUTPUT_OPTION, "--config=" + config), "transaction.max.timeout.ms");
+    }
+
+    @Test
+    void reportsASnapshotStoreThatCannotBeListed() throws IOException {
+        Path file = Files.writeString(directory.resolve("no-directory"), "");
+
+        assertReportsProblem(
+                first.runCommand("preflight", OUTPUT_OPTION, "--snapshot-store=" + file.toUri()), "is unusable");
     }
 
     @Test
