@@ -18,8 +18,8 @@ The four rejected designs were worked out against the code, and not run.
 
 **Wrong guess.** The first version began a trial whenever the last failure was in no trial's notes. A valid record that had failed once and then succeeded in the trial was in none, so the task ran trials for ever. A reading of the change found that; a trial now needs a failure in the current execution.
 
-**Tests.** `RepeatedFailureTest`: the outage; 20 failures without a stack trace; 100 bad records among 1,000, with and without an ordered stage, where 450 valid ones fail only in the trial; that valid record; and single bad records, which start no trial.
+**Tests.** `RepeatedFailureTest`: the outage; 20 failures without a stack trace; 100 bad records among 1,000, with and without an ordered stage, where 450 valid ones fail only in the trial; that valid record; and single bad records, which start no trial. `BadRecordSeriesTest` has 10% bad records under live load and the simulation's faults; 24 seeds were exact.
 
-**Cost.** Each single bad record delays its task by 5 s, where only the first of a call stack did. During a series, valid records are called twice, results take 5 to 10 s, and the task needs an acquisition for each trial. A trial ends after 2 s, 50,000 failures or the task's share of twice the write buffers, so a backlog with a series drains at a fifth of the usual rate or less. These figures follow from the constants, and were not timed.
+**Cost.** Each single bad record delays its task by 5 s, where only the first of a call stack did. During a series, valid records are called twice, results take 5 to 10 s, and the task needs an acquisition for each trial. A trial ends after 10 s, a second without work, 50,000 failures or the task's share of twice the write buffers, so a backlog with a series drains at two fifths of the usual rate or less. These figures follow from the constants, and were not timed.
 
 **Limit.** A noted record has two attempts and one immediate retry. Two separate outages that hit both still divert it.

@@ -357,6 +357,9 @@ final class ActiveTask implements Participant {
                     && buffer.getOpenBytes() + execution.getStagedOutputBytes()
                             <= context.queries().getTaskBufferBytes()) {
                 boolean hasWorked = execution.processInput();
+                if (hasWorked) {
+                    running.recordWork();
+                }
                 if (hasWorked || !execution.isCaughtUp()) {
                     return hasWorked;
                 }

@@ -11,7 +11,11 @@ import java.util.Set;
  * its backlog without the records that fail, notes those, and commits nothing. It then starts again from its last commit, as after a crash.
  */
 final class FailureTrial {
-    private static final long MAX_DURATION_MS = 2_000;
+    private static final long MAX_DURATION_MS = 10_000;
+
+    /** A trial can wait for something that needs its commit, such as a watermark. */
+    private static final long IDLE_TIMEOUT_MS = 1_000;
+
     private static final int MAX_RECORD_COUNT = 50_000;
 
     /** After this time, a record with the same ID can be another one, as in a rewound or recreated input. */
@@ -21,11 +25,13 @@ final class FailureTrial {
     private final long deadlineMs;
     private final Set<RecordId> failedRecords = new HashSet<>();
     private long lastFailureMs;
+    private long lastWorkMs;
     private boolean isRunning = true;
 
     FailureTrial(Clock clock) {
         this.clock = clock;
         lastFailureMs = clock.getMonotonicMs();
+        lastWorkMs = lastFailureMs;
         deadlineMs = lastFailureMs + MAX_DURATION_MS;
     }
 
@@ -35,8 +41,14 @@ final class FailureTrial {
 
     /** Returns whether the trial may process a further slice. */
     boolean pollRunning(Scheduling scheduling) {
-        isRunning = isRunning && failedRecords.size() < MAX_RECORD_COUNT && !scheduling.hasReached(deadlineMs);
+        isRunning = isRunning
+                && failedRecords.size() < MAX_RECORD_COUNT
+                && !scheduling.hasReached(Math.min(deadlineMs, lastWorkMs + IDLE_TIMEOUT_MS));
         return isRunning;
+    }
+
+    void recordWork() {
+        lastWorkMs = clock.getMonotonicMs();
     }
 
     void end() {
