@@ -96,7 +96,12 @@ public sealed interface Event {
     record LogDamaged(String kind, String detail, List<Integer> partitions) implements Event {}
 
     /** A worker has pinned the topics. */
-    record IdentityAppended(String workerName, StateDisk disk) implements Event {}
+    record IdentityAppended(String workerName, StateDisk disk) implements Event {
+        @Override
+        public String toString() {
+            return "IdentityAppended[" + workerName + "]";
+        }
+    }
 
     /** All damage of one instant has been applied. */
     record IncidentEnded() implements Event {}
