@@ -38,6 +38,19 @@ record ImportedTotal(@Nullable Total importedOpening, List<RestoredTotal> restor
                 : streamRestoredOpenings().findFirst().orElse(null);
     }
 
+    /** Returns this with {@code opening} as the balance of its one restored total, if that is unknown. */
+    ImportedTotal withStatedOpening(Total opening) {
+        return importedOpening != null || restoredTotals.size() != 1 || isOpeningKnown()
+                ? this
+                : new ImportedTotal(
+                        null,
+                        List.of(new RestoredTotal(
+                                restoredTotals.get(0).sourcePartition(),
+                                restoredTotals.get(0).total(),
+                                opening,
+                                /* isOpeningKnown= */ true)));
+    }
+
     boolean isOpeningKnown() {
         return restoredTotals.stream().allMatch(RestoredTotal::isOpeningKnown);
     }
@@ -64,7 +77,8 @@ record ImportedTotal(@Nullable Total importedOpening, List<RestoredTotal> restor
         if (unknownCount == 1 && findOpening() != null) {
             return "a backup of export version 1 does not state the opening balance that an imported total replaces."
                     + " Send a correction as a payment, or restore a backup that this release has written."
-                    + " That omits it too if a failover has left it in doubt, until the exported application imports it with in_total";
+                    + " That omits it too if a failover has left it in doubt. If the backup's total includes this"
+                    + " balance, import the row with in_total: true";
         }
         return importedOpening == null && streamRestoredOpenings().distinct().count() > 1
                 ? "two tasks of the backup have different opening balances. Import the right one as a total, then import the backup again"

@@ -77,6 +77,10 @@ final class MirroredTotals {
      * {@code opening}, which must then not apply.
      */
     boolean applyStatement(byte[] key, Total opening, boolean isInTotal) {
+        ImportedTotal imported = ImportedTotal.decodeValue(importedTotals.get(key));
+        if (isInTotal && !imported.isOpeningKnown()) {
+            importedTotals.put(key, imported.withStatedOpening(opening).encodeValue());
+        }
         if (hasLostOpening(key) && (!isInTotal || getOpening(key).paymentCount() != opening.paymentCount())) {
             return !isInTotal;
         }

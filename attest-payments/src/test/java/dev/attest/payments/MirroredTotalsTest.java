@@ -75,6 +75,26 @@ class MirroredTotalsTest {
     }
 
     @Test
+    void restoredTotalWithAnUnknownOpeningNeedsTheOperatorsStatement() {
+        byte[] merchant = "restored".getBytes(UTF_8);
+        ImportBatch restore = new ImportBatch();
+        restore.addRestoredTotal(
+                merchant, CURRENCY, new RestoredTotal(0, new Total(5_002, 11), null, /* isOpeningKnown= */ false));
+        restore.addTotal(merchant, CURRENCY, CORRECTED);
+        sendBatch(restore);
+        assertThat(readLedger().refusal()).contains("in_total");
+
+        ImportBatch statement = new ImportBatch();
+        statement.addStatedTotal(merchant, CURRENCY, CORRECTED, /* isInTotal= */ true);
+        statement.addTotal(merchant, CURRENCY, new Total(6_000, 10));
+        sendBatch(statement);
+
+        Total actual = driver.readCommitted(
+                0, state -> Payments.readTotals(state, "restored").get("EUR"));
+        assertThat(actual).isEqualTo(new Total(6_002, 11));
+    }
+
+    @Test
     void refusalEndsWithItsImportTopic() {
         ImportLedger refused =
                 ImportLedger.decodeValue(null).withMarkerOffset(7).withRefusal(9, "overflow");
