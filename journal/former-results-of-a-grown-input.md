@@ -15,3 +15,5 @@
 **Cost.** One attribute for each such partition. The failover reads the output backwards to each partition's last result. A failover by an earlier release has not recorded them, so the problem stays there until every partition has a new result.
 
 **Not changed.** With 4 of the 60 seeds, the first test's failover asks for acceptance, because nothing proves that each producer ID is the mirror's. That is the [intended doubt](producer-ids-on-a-mirror.md), so another change of the schedule can fail that test there.
+
+**An added partition without a result.** A model tester met a false loss of the same kind after `--start-from`: the restore counted that partition's records from offset 0. The failover now records that its earlier records need no result (`MirroredContentTest.addedPartitionWithoutAResultIsRestoredInPlaceAfterAFailover`). A task that has no result at all still needs an acceptance there, because its empty output could have been recreated.

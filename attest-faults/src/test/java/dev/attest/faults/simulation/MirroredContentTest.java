@@ -18,6 +18,7 @@ import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
 import dev.attest.program.RecordId;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -104,6 +105,33 @@ class MirroredContentTest extends RegionTestBase {
 
         assertThat(sendPayment(run.target, "reused", startMs + 2 * windowMs + 2_000))
                 .contains("duplicate");
+    }
+
+    /** The mirror has begun after the only result of the added partition, as if a start position had skipped its record. */
+    @Test
+    void addedPartitionWithoutAResultIsRestoredInPlaceAfterAFailover() {
+        run = new FailoverRun(/* seed= */ 7, 1, 1);
+        run.source.getCluster().addPartition(Region.INPUT);
+        run.runFor(40_000);
+        run.source.getCluster().append(new ProducerRecord<>(Region.INPUT, 1, new byte[1], new byte[1]));
+        run.runFor(5_000);
+        SimulatedPartition output = getPartition(run.source, OUTPUT);
+        output.deleteBefore(output.getOffsets().end());
+        sendPayment(run.source);
+        run.waitForSnapshots();
+        run.waitForSnapshots();
+        run.startTarget();
+        run.mirrorAll();
+        run.source.stopWorkers();
+        run.source = run.target;
+        restoreTasks();
+        run.waitForSnapshots();
+        run.waitForSnapshots();
+        loseChangelog(run.target, /* losesControl= */ false);
+
+        restoreTasks();
+
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":4,");
     }
 
     private void deleteRecords(Region region) {
