@@ -11,6 +11,8 @@
 
 **Fix.** Only a task's present owner may append such a checkpoint. So a stopping worker finishes each acquisition that it has begun, for at most 2 s. When a task leaves it, it commits its empty transactions, and only then audits.
 
+That first version still halted 2 of 12 tasks on a real broker. From the code: a successor gave its claim up before it had read it back, or when the placement ended while it waited for the release. It now keeps the claim until another worker's follows. The second version halted 3 of 12: a closing worker did not wake the task for that release. The simulation showed neither.
+
 **Tests.** `ResultAttributionTest#stopOfAllWorkersAuditsEveryResult` and `#stopUnderLoadAuditsEveryOffset`.
 
 **Cost.** A stop takes up to one acquisition and one empty commit longer.

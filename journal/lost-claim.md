@@ -79,4 +79,19 @@ session once.
 
 **Cost:** one fetch from the leader for a task's first commit after several audit checkpoints, or after markers of transactions in which it had no record. It was not timed.
 
-**Limit:** if the changelog loses its tail as well, the successor's commit can fit into a shorter gap.
+### The changelog loses the successor's commit too
+
+Then the changelog has no gap, but the output does. The paused owner committed, and results repeated.
+
+**Fix:** if three offsets lie between a task's results in a partition of its own, the commit compares the leader epochs of the task's last two changelog records. If they differ, it reads those offsets, and another transaction there that has not aborted ends the session (`OutputGapCheck`). The next acquisition tells a lost commit from another application's records.
+
+| Rejected | Why |
+| --- | --- |
+| End the session at any election with such a gap | A task's own empty transactions leave one, so most elections would end sessions |
+| Read the gap without comparing epochs | Another application's transactions would end every session at once |
+
+**Tests:** `LostClaimTest#ownerWhoseFenceIsLostWithTheCommitOfItsSuccessorRepeatsNoResult` and `#foreignTransactionBeforeAnElectionHaltsNoTask`. `LOST_COMMITS` in the model holds for 93,629 states, and forks without the check. The loss was not tried on real brokers.
+
+**Cost:** two concurrent fetches for a commit after such a gap, which is each commit if another producer writes the same partition. It was not timed.
+
+**Limit:** a shared partition always has a gap, and nothing there names the task. A commit without results has no gap to check.

@@ -10,6 +10,7 @@
  * UNNAMED_SESSIONS adds rotations, lost barriers and the gap check. Without it, the fences alone must prevent a fork.
  * LOST_FENCES also lets a coordinator lose a fence. Another session's commit then leaves a gap of at least three offsets: the
  * marker of the owner's last commit, a barrier and that commit. Every commit checks such a gap.
+ * LOST_COMMITS then lets the changelog lose that commit. Its results stay in an output to which no other task writes.
  * OLDER_RELEASE makes session 0 one that checks no gap, and that exists before the feature level rises to 3.
  */
 #define SESSION_COUNT 3
@@ -34,6 +35,8 @@ byte commit_count, fenced_sessions;
 byte written_epochs[SESSION_COUNT];  /* The bit set of the epochs in the last commit and the barriers after it. */
 byte overtaken_sessions;  /* The bit set of those whose last record precedes another session's commit. */
 byte lost_barriers;  /* The bit set of those whose latest barrier is lost. Other records can refill its offsets. */
+
+byte hidden_overtakes;  /* The bit set of the overtaken sessions for which the changelog has lost the other's commits. */
 
 /* Worker state. */
 byte phase[SESSION_COUNT], confirmed_epoch[SESSION_COUNT], applied_count[SESSION_COUNT];
@@ -73,7 +76,14 @@ inline write_commit(s) {
 #endif
 
 /* A commit that refills the offsets up to a lost barrier leaves the gap empty. */
-#if defined(LOST_FENCES) && !defined(NO_CHECK_OF_LONG_GAP)
+#if defined(LOST_COMMITS)
+#ifdef NO_OUTPUT_GAP_CHECK
+#define FINDS_RESULTS(s) 0
+#else
+#define FINDS_RESULTS(s) (hidden_overtakes & BIT(s))
+#endif
+#define FINDS_CONFLICT(s) ((((overtaken_sessions & ~hidden_overtakes) | (checking_sessions & lost_barriers)) & BIT(s)) || FINDS_RESULTS(s))
+#elif defined(LOST_FENCES) && !defined(NO_CHECK_OF_LONG_GAP)
 #define FINDS_CONFLICT(s) ((overtaken_sessions | (checking_sessions & lost_barriers)) & BIT(s))
 #elif defined(NO_BARRIER_READ_BACK)
 #define FINDS_CONFLICT(s) (checking_sessions & overtaken_sessions & ~lost_barriers & BIT(s))
@@ -119,6 +129,7 @@ active [SESSION_COUNT] proctype run_session() {
        checking_sessions = checking_sessions | BIT(_pid);
 #endif
        overtaken_sessions = overtaken_sessions & ~BIT(_pid); lost_barriers = lost_barriers & ~BIT(_pid);
+       hidden_overtakes = hidden_overtakes & ~BIT(_pid);
        phase[_pid] = AWAITING_BARRIER }
   /* The reader can be past its barrier. */
   :: d_step { phase[_pid] == AWAITING_BARRIER ->
@@ -149,6 +160,9 @@ active [SESSION_COUNT] proctype run_session() {
        !FAILS_GAP_CHECK(_pid) -> write_commit(_pid) }
 #ifdef LOST_FENCES
   :: d_step { fenced_sessions & BIT(_pid) -> fenced_sessions = fenced_sessions - BIT(_pid) }
+#endif
+#ifdef LOST_COMMITS
+  :: d_step { phase[_pid] == RUNNING && (overtaken_sessions & BIT(_pid)) -> hidden_overtakes = hidden_overtakes | BIT(_pid) }
 #endif
 #ifdef UNNAMED_SESSIONS
   /* The changelog loses the session's barriers, or they name no session. */

@@ -22,11 +22,20 @@ public final class GapCheck {
      *
      * @param isOwnBatch tests the batch that now holds {@code offset}, given its page
      * @param skipsShortGap whether only a gap with room for a successor's commit is read
+     * @param outputEnds the offsets after the owner's results in the partitions to which no other task writes
      */
-    public record Start(long offset, BiPredicate<BatchHeader, BatchPage> isOwnBatch, boolean skipsShortGap) {
+    public record Start(
+            long offset,
+            BiPredicate<BatchHeader, BatchPage> isOwnBatch,
+            boolean skipsShortGap,
+            Map<TopicPartition, Long> outputEnds) {
+        public Start withOutputEnds(Map<TopicPartition, Long> ends) {
+            return new Start(offset, isOwnBatch, skipsShortGap, ends);
+        }
+
         /** For a session that every successor fences, so that its ordinary commits need no fetch. */
         public Start withoutShortGap() {
-            return new Start(offset, isOwnBatch, /* skipsShortGap= */ true);
+            return new Start(offset, isOwnBatch, /* skipsShortGap= */ true, outputEnds);
         }
 
         public static Start atBarrier(long offset, byte[] value) {
@@ -36,7 +45,8 @@ public final class GapCheck {
                             && page.decodeRecords(batch).stream()
                                     .anyMatch(record ->
                                             record.offset() == offset && Arrays.equals(record.value(), value)),
-                    /* skipsShortGap= */ false);
+                    /* skipsShortGap= */ false,
+                    Map.of());
         }
 
         public static Start atCommit(long offset, TransactionId transaction) {
@@ -44,7 +54,8 @@ public final class GapCheck {
                     offset,
                     (batch, page) -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL
                             && batch.getTransactionId().equals(transaction),
-                    /* skipsShortGap= */ false);
+                    /* skipsShortGap= */ false,
+                    Map.of());
         }
     }
 
@@ -65,14 +76,18 @@ public final class GapCheck {
 
     /**
      * Fails with a {@link LogException} if the changelog has replaced one of {@code starts}, or has a commit between it and the
-     * transaction's {@code firstOffsets} that is not aborted in that range. {@code source} skips deleted offsets.
+     * transaction's {@code firstOffsets} that is not aborted in that range. {@code source} skips deleted offsets, and {@code firstOffsets} gives -1 for an output without records. See also {@link OutputGapCheck}.
      */
     public static CompletableFuture<Void> checkGaps(
             BatchSource source, Map<TopicPartition, Start> starts, ToLongFunction<TopicPartition> firstOffsets) {
         return CompletableFuture.allOf(starts.entrySet().stream()
-                .map(start -> new GapCheck(
-                                source, start.getKey(), start.getValue(), firstOffsets.applyAsLong(start.getKey()))
-                        .checkGap())
+                .map(entry -> {
+                    long endOffset = firstOffsets.applyAsLong(entry.getKey());
+                    return CompletableFuture.allOf(
+                            new GapCheck(source, entry.getKey(), entry.getValue(), endOffset).checkGap(),
+                            new OutputGapCheck(source, entry.getKey(), entry.getValue(), endOffset)
+                                    .checkOutputs(firstOffsets));
+                })
                 .toArray(CompletableFuture<?>[]::new));
     }
 

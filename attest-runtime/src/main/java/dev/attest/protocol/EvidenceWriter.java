@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -87,7 +88,14 @@ public final class EvidenceWriter {
      * even if the claim is lost, so only a lost fence remains to be found.
      */
     public GapCheck.Start getGapStart() {
-        return claim.getSession().getId().equals(lastCommitSessionId) ? lastRecord.withoutShortGap() : lastRecord;
+        Map<TopicPartition, Long> outputEnds = new HashMap<>();
+        outputIds.forEach((output, topicId) -> {
+            if (!isShared(output)) {
+                outputEnds.put(output, Objects.requireNonNull(outputOffsets.findOffset(topicId)));
+            }
+        });
+        GapCheck.Start start = lastRecord.withOutputEnds(outputEnds);
+        return claim.getSession().getId().equals(lastCommitSessionId) ? start.withoutShortGap() : start;
     }
 
     /** Notes the end offsets of the task's transaction, which {@code writer} has just committed. */

@@ -46,6 +46,7 @@ public final class SessionClaim {
     private boolean hasPolled;
     private boolean isReadBack;
     private boolean isAwaitingRelease;
+    private boolean isKeptWithoutPlacement;
     private @Nullable ClaimRemoval release;
     private @Nullable TaskControl checkedControl;
 
@@ -136,7 +137,7 @@ public final class SessionClaim {
             isAwaitingRelease = !startRemovals(task, getClaimOffset());
             if (isAwaitingRelease) {
                 trace.recordStep(AcquisitionTrace.Step.RELEASE_REQUESTED);
-                return task.isOwner(context.worker()) ? Status.PENDING : Status.FAILED;
+                return task.isOwner(context.worker()) || isKeptWithoutPlacement ? Status.PENDING : Status.FAILED;
             }
             isReadBack = true;
             trace.recordStep(AcquisitionTrace.Step.CLAIMED);
@@ -167,6 +168,20 @@ public final class SessionClaim {
     CompletableFuture<?> commitRepair(Tear tear) {
         repair = scheduling.watch(session.enlistRepair(tear));
         return repair;
+    }
+
+    /** Makes the claim wait for the previous owner's release also if the placement no longer names this worker. */
+    public void setKeptWithoutPlacement(boolean value) {
+        isKeptWithoutPlacement = value;
+    }
+
+    /** Returns whether the control topic, as far as it is read, has another worker's claim after this one. */
+    public boolean hasSuccessor() {
+        return append.isDone()
+                && !append.isCompletedExceptionally()
+                && context.control().getTask(claim.partition()).claims().stream()
+                        .anyMatch(other -> other.offset() > getClaimOffset()
+                                && !other.value().worker().equals(context.worker()));
     }
 
     /** Returns whether an earlier claim has neither been released nor revoked. The coordinator bounds that wait. */

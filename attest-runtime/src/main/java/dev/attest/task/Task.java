@@ -58,6 +58,8 @@ public final class Task {
     /** A stopping worker finishes an acquisition within this time after its claim. */
     private static final long FINAL_ACQUISITION_TIMEOUT_MS = 2_000;
 
+    private static final long CLOSING_POLL_INTERVAL_MS = 10;
+
     private final int partition;
     private final TopicPartition changelogPartition;
     private final WorkerContext context;
@@ -310,25 +312,23 @@ public final class Task {
         } else if (phase instanceof Following following) {
             return isPlaced ? advanceFollowing(following, control, isOwner, host) : leavePhase(null, host);
         } else if (phase instanceof Acquiring acquiring) {
-            return isOwner || needsFinalAudit(control, host)
+            SessionClaim claim = acquiring.verifier().getClaim();
+            // The previous owner has left the audit of its results to this acquisition, and no later one need follow.
+            boolean needsFinalAudit = host.isStopping()
+                    && !claim.hasSuccessor()
+                    && !host.hasReached(claimMs + FINAL_ACQUISITION_TIMEOUT_MS);
+            claim.setKeptWithoutPlacement(needsFinalAudit);
+            if (needsFinalAudit && host.isClosing()) {
+                // The control topic's records no longer wake the tasks.
+                host.scheduleStep(CLOSING_POLL_INTERVAL_MS);
+            }
+            return isOwner || needsFinalAudit
                     ? advanceAcquiring(acquiring.verifier(), acquiring.input(), host)
                     : leavePhase(null, host);
         }
         ActiveTask task = ((Running) phase).task();
         // Input that arrives before the last transaction starts does not have to wait for the next owner.
         return !isOwner && task.pollSeal() ? leavePhase(null, host) : advanceRunning(task, host);
-    }
-
-    /** The previous owner has left the audit of its results to this acquisition, and no later one need follow. */
-    private boolean needsFinalAudit(TaskControl control, TaskHost host) {
-        return host.isStopping()
-                && !host.hasReached(claimMs + FINAL_ACQUISITION_TIMEOUT_MS)
-                && !control.claims().isEmpty()
-                && control.claims()
-                        .get(control.claims().size() - 1)
-                        .value()
-                        .worker()
-                        .equals(context.ownership().worker());
     }
 
     /** A running task that has an earlier agreement is released, and then claimed again. */
@@ -525,7 +525,11 @@ public final class Task {
         // No successor may follow soon.
         if (task != null
                 && hasEnded
-                && (fault == null ? host.isClosing() || !hasOwner() : fault.kind() == Fault.Kind.PROCESSOR)) {
+                && (fault == null
+                        ? host.isClosing()
+                                || !hasOwner()
+                                || (host.isStopping() && !task.getClaim().hasSuccessor())
+                        : fault.kind() == Fault.Kind.PROCESSOR)) {
             finalAudit = task.getAudit();
             finalAudit.requestFinalRound(idleEnd);
             // After a failed claim, a successor can have published later positions.

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +25,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostClaimTest extends LoadedFleetTestBase {
     private boolean hasTombstone;
     private long barrierCount;
+    private boolean hasSharedOutput;
+
+    @Override
+    void prepareEnvironment() {
+        if (hasSharedOutput) {
+            environment.cluster().createTopic(environment.getTopics().outputs().get(0), 1, 1 << 20);
+        }
+    }
 
     @Override
     void addObservers() {
@@ -101,9 +110,33 @@ class LostClaimTest extends LoadedFleetTestBase {
     }
 
     @Test
-    @KnownBug("results of one input")
     void ownerWhoseFenceIsLostWithTheCommitOfItsSuccessorRepeatsNoResult() {
         assertSingleResultAfterLostFence(/* losesChangelogTail= */ true);
+    }
+
+    @Test
+    @KnownBug("results of one input")
+    void ownerWhoseFenceIsLostWithTheCommitOfItsSuccessorRepeatsNoResultInASharedOutput() {
+        hasSharedOutput = true;
+        assertSingleResultAfterLostFence(/* losesChangelogTail= */ true);
+    }
+
+    /** Another application's transaction and an election look like a lost commit, until a new acquisition attributes it. */
+    @Test
+    void foreignTransactionBeforeAnElectionHaltsNoTask() {
+        restartIdleWorker();
+        commitInput(0);
+        var foreign = environment.cluster().beginTransaction();
+        foreign.append(new ProducerRecord<>(getOutput().getName().topic(), 0, null, new byte[1]));
+        foreign.commit();
+        getChangelog(0).electLeader();
+        long outputEnd = getOutput().getOffsets().end();
+
+        commitInput(0);
+        runFor(10_000);
+
+        assertThat(getOutput().readCommitted(outputEnd)).hasSize(1);
+        assertThat(environment.readHalts()).isEmpty();
     }
 
     private void assertSingleResultAfterLostFence(boolean losesChangelogTail) {
@@ -126,14 +159,16 @@ class LostClaimTest extends LoadedFleetTestBase {
         long fenceOffset = transactionLog.getEndOffset();
         long changelogEnd = getChangelog(0).getOffsets().end();
 
-        assertSingleResultAfterTakeover(() -> {
-            if (losesChangelogTail) {
-                getChangelog(0).truncateTo(changelogEnd);
-            }
-            transactionLog.truncateTo(
-                    fenceOffset, id -> id.getMostSignificantBits() == sessionId.getMostSignificantBits());
-            resumeOwner.run();
-        });
+        assertSingleResultAfterTakeover(
+                () -> {
+                    if (losesChangelogTail) {
+                        getChangelog(0).truncateTo(changelogEnd);
+                    }
+                    transactionLog.truncateTo(
+                            fenceOffset, id -> id.getMostSignificantBits() == sessionId.getMostSignificantBits());
+                    resumeOwner.run();
+                },
+                losesChangelogTail);
     }
 
     @Test
@@ -230,6 +265,10 @@ class LostClaimTest extends LoadedFleetTestBase {
     }
 
     private void assertSingleResultAfterTakeover(Runnable resumeOwner) {
+        assertSingleResultAfterTakeover(resumeOwner, /* losesCommit= */ false);
+    }
+
+    private void assertSingleResultAfterTakeover(Runnable resumeOwner, boolean losesCommit) {
         long outputEnd = getOutput().getOffsets().end();
         fleet.machines().get(1).setEnabled(true);
         producer.appendTo(0);
@@ -245,6 +284,13 @@ class LostClaimTest extends LoadedFleetTestBase {
                 .hasSize(1);
         getFirstProcess().getConnection().setRoutesDown(route -> false);
         runFor(60_000);
+        if (losesCommit) {
+            assertThat(environment.readHalts()).containsKey(0);
+            assertThat(getOutput().readCommitted(outputEnd))
+                    .as("results after the halt")
+                    .hasSize(1);
+            return;
+        }
         commitInput(0);
         assertThat(getOutput().readCommitted(outputEnd))
                 .as("results of two inputs")

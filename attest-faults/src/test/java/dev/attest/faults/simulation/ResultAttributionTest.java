@@ -216,20 +216,20 @@ class ResultAttributionTest extends LoadedFleetTestBase {
 
     /** A busy session has begun its next transaction, whose marker must precede the last checkpoint. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
+    @ValueSource(ints = {2, 3})
     void stopUnderLoadAuditsEveryOffset(int workerCount) {
         outputPartitionCount = TASK_COUNT;
         truncationDelayMs = 3_600_000;
         startWorkers(workerCount, 1, TASK_COUNT, 10_000);
-        for (int round = 0; round < 5; round++) {
+        for (int round = 0; round < 12; round++) {
             fleet.machines().forEach(machine -> machine.setEnabled(false));
             for (WorkerProcess process : fleet.listProcesses()) {
                 process.requestStop();
-                runFor(20 * round);
+                runFor(3L * round);
             }
             expireOutputsAfterStop();
             fleet.machines().forEach(machine -> machine.setEnabled(true));
-            runFor(round == 4 ? 10_000 : 1_500 * round + 500);
+            runFor(3_000);
             assertThat(readLastHaltReason()).as("halt after stop %s", round).isEmpty();
         }
     }

@@ -265,7 +265,9 @@ final class TransactionalProducer {
                     GapCheck.checkGaps(
                             transport::readBatches,
                             request.gapStarts(),
-                            changelog -> getRange(changelog).firstOffset()));
+                            partition -> ranges.containsKey(partition)
+                                    ? getRange(partition).firstOffset()
+                                    : -1));
         }
 
         private CompletableFuture<Void> publishReceipts() {
