@@ -88,7 +88,6 @@ final class ActiveTask implements Participant {
     private boolean lacksInternalStore;
     private @Nullable StoreException storeFailure;
     private @Nullable LostTail lostTail;
-    private @Nullable FailureTrial trial;
     private boolean isAbandoned;
     private boolean isStoreUsable = true;
     private boolean isEnlisted;
@@ -269,10 +268,6 @@ final class ActiveTask implements Participant {
         }
         if (!isEnlisted && !isInFlight) {
             failures.markCommitted();
-            if (!isAbandoned && failures.needsTrial() && execution.getInputLag() > 1) {
-                abandonStagedWork();
-                trial = failures.beginTrial();
-            }
         }
         erasures.advance();
         processGrantedSlices();
@@ -346,39 +341,10 @@ final class ActiveTask implements Participant {
             lacksInternalStore =
                     !internalStores.containsAll(context.program().listInternalStores(level, InputProgress.INITIAL));
         }
-        return lacksInternalStore
-                || (trial != null && !trial.pollRunning(host))
-                || (execution.needsRestart() && pollLastCommit());
-    }
-
-    private boolean processTrialSlice(FailureTrial running) {
-        try {
-            if (running.pollRunning(host)
-                    && buffer.getOpenBytes() + execution.getStagedOutputBytes()
-                            <= context.queries().getTaskBufferBytes()) {
-                boolean hasWorked = execution.processInput();
-                if (hasWorked) {
-                    running.recordWork();
-                }
-                if (hasWorked || !execution.isCaughtUp()) {
-                    return hasWorked;
-                }
-            }
-        } catch (ProcessingException e) {
-            // Any other failure can be an effect of the omitted records, and otherwise recurs after the trial.
-            if (e.isStoreInterrupted() && !failures.scheduleRetry(e)) {
-                throw e;
-            }
-        }
-        running.end();
-        host.scheduleStep(0);
-        return false;
+        return lacksInternalStore || (execution.needsRestart() && pollLastCommit());
     }
 
     private boolean processSlice() {
-        if (trial != null) {
-            return processTrialSlice(trial);
-        }
         if (!failures.pollAttempt(host)) {
             return false;
         }
@@ -528,7 +494,7 @@ final class ActiveTask implements Participant {
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
                         controlAttributes.saveAttributes(
-                                growth.saveAttributes(failures.saveAttributes(state.addTimeline(
+                                growth.saveAttributes(failures.saveSignatures(state.addTimeline(
                                                 snapshots
                                                         .getCommitter()
                                                         .saveCatalog(erasures.saveField(staged.progress())),

@@ -28,15 +28,10 @@ final class FailedRecords implements FailurePolicy {
     private static final long MIN_BACKOFF_MS = 50;
     private static final long MAX_BACKOFF_MS = 60_000;
 
-    /** A trial repeats the calls of valid records, so single bad ones get none. */
-    private static final int SERIES_LENGTH_BEFORE_TRIAL = 2;
-
-    /** Of releases up to 0.4.0. */
-    private static final String SIGNATURES_ATTRIBUTE_NAME = "failure-signatures";
-
     private final int partition;
     private final WorkerContext context;
 
+    private final FailureSignatures signatures;
     private @Nullable ProcessingException failure;
     private @Nullable Logged<RecordDecision> decision;
     private @Nullable UsedDecision usedDecision;
@@ -52,26 +47,15 @@ final class FailedRecords implements FailurePolicy {
     /** The next record can replace the removal with another, so the task commits first. */
     private boolean isRemovalUncommitted;
 
-    private @Nullable FailureTrial trial;
-
-    /** The {@link #failure} can have ended in a trial, so only another attempt justifies the next one. */
-    private boolean hasFailedInExecution;
-
-    /** How many permanent failures in a row have each begun within the retry timeout after the previous one. */
-    private int seriesLength;
-
-    private long lastPermanentFailureMs;
-
     FailedRecords(int partition, WorkerContext context) {
         this.partition = partition;
         this.context = context;
+        signatures = new FailureSignatures(context.clock());
     }
 
     /** Precedes each execution, which starts from {@code progress}. */
     void prepareExecution(InputProgress progress) {
-        if (trial != null) {
-            trial.end();
-        }
+        signatures.loadAttribute(progress.attributes().get(FailureSignatures.ATTRIBUTE_NAME));
         usedDecision = UsedDecision.findInProgress(progress, partition);
         decision = context.ownership().control().getTask(partition).decision();
         RecordDecision decided = decision != null
@@ -90,14 +74,13 @@ final class FailedRecords implements FailurePolicy {
             removal = new Removal(failed, Outcome.DEAD_LETTERED, String.valueOf(failure.getCause()));
         }
         isRemovalUncommitted = false;
-        hasFailedInExecution = false;
         nextAttemptMs = Long.MIN_VALUE;
     }
 
-    /** Returns {@code progress} with the used decision, for the next owner. */
-    InputProgress saveAttributes(InputProgress progress) {
+    /** Returns {@code progress} with the recurring signatures and the used decision, for the next owner. */
+    InputProgress saveSignatures(InputProgress progress) {
         return withAttribute(
-                withAttribute(progress, SIGNATURES_ATTRIBUTE_NAME, null),
+                withAttribute(progress, FailureSignatures.ATTRIBUTE_NAME, signatures.formatAttribute()),
                 UsedDecision.ATTRIBUTE_NAME,
                 usedDecision == null ? null : usedDecision.formatAttribute());
     }
@@ -169,32 +152,6 @@ final class FailedRecords implements FailurePolicy {
                 && (failure == null || scheduling.hasReached(nextAttemptMs));
     }
 
-    /** Returns whether the failing record continues a series of permanent failures, and no trial has covered it. */
-    boolean needsTrial() {
-        RecordId record = failure == null || FailureClassifier.isRetriable(failure) ? null : failure.getRecord();
-        return record != null
-                && record.isInputRecord()
-                && hasFailedInExecution
-                && seriesLength >= SERIES_LENGTH_BEFORE_TRIAL
-                && !isLastAttempt
-                && removal == null
-                && heldRecord == null
-                && (trial == null || !trial.hasFailed(record, 0));
-    }
-
-    /** From now on, the task must commit nothing of its execution. */
-    FailureTrial beginTrial() {
-        LOGGER.warn(
-                "Task {} has a series of bad records, and tries its backlog without a commit to find the next ones",
-                partition);
-        trial = new FailureTrial(context.clock());
-        return trial;
-    }
-
-    private boolean isInTrial() {
-        return trial != null && trial.isRunning();
-    }
-
     /** Returns whether an operator has decided on a record since the latest execution began. */
     boolean hasNewDecision() {
         return !Objects.equals(
@@ -207,11 +164,9 @@ final class FailedRecords implements FailurePolicy {
         boolean wasLastAttempt = hasTimedOut(latest.getRecord());
         if (!isFailing(latest.getRecord())) {
             firstFailureMs = nowMs;
-            seriesLength = nowMs - lastPermanentFailureMs > RETRY_TIMEOUT_MS ? 0 : seriesLength;
             LOGGER.warn("Task {} retries with backoff", partition, latest);
         }
         failure = latest;
-        hasFailedInExecution = true;
         timeout = latest.getCause() instanceof CallTimeoutException cause ? cause : null;
         context.listener().onRecordFailure(partition);
         nextAttemptMs = nowMs + Math.max(MIN_BACKOFF_MS, Math.min(MAX_BACKOFF_MS, (nowMs - firstFailureMs) / 2));
@@ -224,9 +179,6 @@ final class FailedRecords implements FailurePolicy {
 
     /** Forgets the failure and the removal if {@code execution}, whose latest slice has not failed, is past them. */
     void checkRecovery(Execution execution, boolean hasWorked) {
-        if (trial != null && trial.hasExpired()) {
-            trial = null;
-        }
         // A timer counts as passed while earlier ones are due, so the execution must be idle.
         if (removal != null
                 && (removal.record().isInputRecord() || (!hasWorked && execution.isCaughtUp()))
@@ -258,28 +210,31 @@ final class FailedRecords implements FailurePolicy {
         if (FailureClassifier.isRetriable(cause)) {
             return false;
         }
-        if (trial != null && trial.isRunning()) {
-            trial.addFailure(record);
-            return true;
+        String signature = FailureClassifier.computeSignature(cause);
+        if (signature == null) {
+            if (!isFailing(record)) {
+                LOGGER.warn(
+                        "Task {}: the failure of {} has neither a stack trace nor a message, so each such record is retried for {} ms. If the JVM has omitted them, run it with -XX:-OmitStackTraceInFastThrow",
+                        partition,
+                        record,
+                        RETRY_TIMEOUT_MS);
+            }
+            return hasTimedOut(record);
         }
-        boolean isPermanent = hasTimedOut(record) || (trial != null && trial.hasFailed(record, RETRY_TIMEOUT_MS));
+        boolean isPermanent = signatures.containsSignature(signature) || hasTimedOut(record);
         if (isPermanent) {
-            seriesLength = Math.min(SERIES_LENGTH_BEFORE_TRIAL, seriesLength + 1);
-            lastPermanentFailureMs = context.clock().getMonotonicMs();
+            signatures.addSignature(signature);
         }
         return isPermanent;
     }
 
     @Override
     public boolean needsRetry(RecordId record) {
-        return !isFailing(record) && !isInTrial();
+        return !isFailing(record);
     }
 
     @Override
     public void onRemoved(Removal removed) {
-        if (isInTrial()) {
-            return;
-        }
         if (removed.equals(removal)) {
             isRemovalUncommitted = true;
             finishRemoval(/* isRemoved= */ true);

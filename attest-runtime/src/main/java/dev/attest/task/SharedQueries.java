@@ -55,11 +55,6 @@ public final class SharedQueries {
         majorityClock = new MajorityClock(clock);
     }
 
-    /** Returns a running task's share of the memory for records or writes that wait outside a transaction. */
-    long getTaskBufferBytes() {
-        return Math.max(1, stageBufferBytes / Math.max(1, mailbox.countRunningTasks()));
-    }
-
     public MajorityClock getMajorityClock() {
         return majorityClock;
     }
@@ -119,7 +114,7 @@ public final class SharedQueries {
 
             @Override
             public long getStageBufferBytes() {
-                return getTaskBufferBytes();
+                return Math.max(1, stageBufferBytes / Math.max(1, mailbox.countRunningTasks()));
             }
 
             @Override

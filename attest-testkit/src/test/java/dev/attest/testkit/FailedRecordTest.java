@@ -132,7 +132,7 @@ class FailedRecordTest {
     }
 
     @Test
-    void nextOwnerGivesAFailureThatWasJustDeadLetteredAllRetries() {
+    void nextOwnerRetriesAFailureThatWasJustDeadLetteredOnlyOnce() {
         TestDriver driver = sendBadRecords(task -> {
             attemptCount.incrementAndGet();
             throw new IllegalArgumentException("injected");
@@ -142,7 +142,7 @@ class FailedRecordTest {
         attemptCount.set(0);
         driver.send(INPUT, "e", "bad", 0);
         assertThat(driver.readOutput(DEAD_LETTERS)).map(InputRecord::getKey).containsExactly("e");
-        assertThat(attemptCount).hasValueGreaterThan(10);
+        assertThat(attemptCount).hasValue(2);
     }
 
     @ParameterizedTest
