@@ -1,4 +1,4 @@
-# A short outage dead-letters valid records: an exact rule that was withdrawn
+# A short outage dead-letters valid records: an attempt that was withdrawn
 
 **Found by** a review of the manual. After one bad record, every failure with the same call stack got one immediate retry instead of 5 s, for a minute. A lookup that throws one exception for an unknown customer and for an outage sent all valid records of that outage to the dead-letter topic. A failure without a stack trace had no such shortcut, so a series of those blocked its task for 5 s each.
 
@@ -22,7 +22,7 @@ The four rejected designs were worked out against the code, and not run.
 
 **Cost.** Each single bad record delays its task by 5 s, where only the first of a call stack did. During a series, valid records are called twice, results take 5 to 10 s, and the task needs an acquisition for each trial. A trial ends after 10 s, a second without work, 50,000 failures or the task's share of twice the write buffers, so a backlog with a series drains at two fifths of the usual rate or less. These figures follow from the constants, and were not timed.
 
-**Why it was withdrawn.** [The patch](../experiments/shared-retry-timeout/README.md) gave no wrong result, but made a job with a steady share of bad records too slow:
+**Why it was withdrawn.** [The patch](../experiments/shared-retry-timeout/README.md) passed its own tests, but made a job with a steady share of bad records too slow:
 
 | Check | Result |
 | --- | --- |
@@ -32,4 +32,4 @@ The four rejected designs were worked out against the code, and not run.
 
 The second is a conflict of two promises, and no defect of the trial: a bad record that is judged within 3 s cannot have had 5 s of retries. A fix needs the decision that a job with bad records may lag by 5 to 10 s, and fault tests that allow for it.
 
-**Limit of the attempt.** A noted record has two attempts and one immediate retry. Two separate outages that hit both still divert it.
+**Limit of the attempt.** A noted record has two attempts and one immediate retry. Two separate outages that hit both still divert it: a model reviewer got all of 500 valid records dead-lettered, with 1 s of outage during a trial and 3 s after it.

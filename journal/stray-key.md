@@ -4,7 +4,9 @@
 
 **Cause.** `ResizeGate` already learned each task's partitioner, but took a contradiction as the sign of a custom one, and only ended its own checks.
 
-**Fix.** Once enough keys have shown a hash, with odds of 2^40 against chance, a record that contradicts it runs under a watch. If it uses its own key in a store, the call has no effect and the task halts. If it does not, it counts as before. The halt names two ways on: skipping the record, and `withAnyPartitionCount()`, with which the DSL adds a stage and the key continues its first state. An application whose keys have always followed no hash meets no halt at the upgrade.
+**Fix.** Once enough keys have shown a hash, with odds of 2^40 against chance, a record that contradicts it runs under a watch. If it uses its own key in a store, the call has no effect and the task halts. If it does not, it counts as before. The halt names two ways on: skipping the record, and `withAnyPartitionCount()`, with which the DSL adds a stage and the key continues its first state.
+
+**Wrong guess.** An application whose keys had always followed one hash was expected to have no other partitioner. A model reviewer showed a healthy one: murmur2, except for one rare key that is pinned to a partition. It would have halted after the upgrade, so only tasks that began at level 5 have the check. A new application with such a partitioner must declare it.
 
 **What stays open.**
 

@@ -129,6 +129,34 @@ class RewiredStepsTest {
         assertThat(sumResults()).isEqualTo(minutes[0] + minutes[1]);
     }
 
+    @Test
+    void addedStepsAreDelayedAlthoughAnotherOperatorIsAhead() {
+        StreamsBuilder first = new StreamsBuilder();
+        first.stream(OTHER).foreach((key, value) -> {});
+        start(first.toApplicationBuilder());
+        closeWindows(List.of(OTHER));
+        StreamsBuilder next = new StreamsBuilder();
+        next.stream(OTHER).foreach((key, value) -> {});
+        next.stream(INPUT, InputRecord::getTimestampMs)
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ofMinutes(1)))
+                .count("minutes")
+                .toStream()
+                .to(MIDDLE);
+        next.stream(MIDDLE)
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ZERO))
+                .reduce("sums", Long::sum)
+                .toStream()
+                .to(OUTPUT);
+
+        deploy(next.toApplicationBuilder().setMaxDelay(ofHours(10)));
+        IntStream.range(0, 50)
+                .forEach(minute -> driver.sendToPartition(INPUT, minute % 2, "key", "", START_MS + 60_000L * minute));
+        closeWindows(List.of(INPUT));
+        driver.setWallClock(Instant.ofEpochMilli(END_MS).plus(ofHours(11)));
+
+        assertThat(sumResults()).isEqualTo(50);
+    }
+
     private static ApplicationBuilder defineJoin(boolean isLeftJoin, boolean isStaged, boolean isSwapped) {
         StreamsBuilder job = new StreamsBuilder();
         KStream<String, String> left = job.stream(isSwapped ? OTHER : INPUT);

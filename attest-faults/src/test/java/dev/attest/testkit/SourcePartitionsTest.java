@@ -10,10 +10,12 @@ import dev.attest.api.Application;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Topic;
+import dev.attest.control.ControlRecord;
 import dev.attest.dsl.KStream;
 import dev.attest.dsl.StreamsBuilder;
 import dev.attest.dsl.TimeWindows;
 import dev.attest.faults.KnownBug;
+import dev.attest.store.FeatureLevel;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
@@ -175,6 +177,30 @@ class SourcePartitionsTest {
 
         assertThat(sendStrayKey(builder.build(), Partitioner.MURMUR2).readOutput(OUTPUT))
                 .hasSize(KEY_COUNT + 1);
+    }
+
+    @Test
+    void applicationOfLevel4MeetsNoHaltAtAKeyThatItsPartitionerPins() {
+        builder.stream(INPUT)
+                .count("counts")
+                .toStream()
+                .mapValues(String::valueOf)
+                .to(OUTPUT);
+        SimulatedJob job = new SimulatedJob(builder.build(), 2);
+        var unusedLevel = job.operator.append(new ControlRecord.Level(FeatureLevel.LEVEL_4));
+        var unusedHold = job.operator.append(new ControlRecord.LevelHold());
+        job.settle();
+        for (int index = 0; index < KEY_COUNT; index++) {
+            String key = "key-" + index;
+            job.sendRecord(INPUT, Partitioner.MURMUR2.selectPartition(key.getBytes(UTF_8), 2), key, "", 1);
+        }
+        job.restartWorker();
+        var unusedRelease = job.operator.appendTombstone(new ControlRecord.LevelHold());
+        job.settle();
+
+        job.sendRecord(INPUT, 1 - Partitioner.MURMUR2.selectPartition("pinned".getBytes(UTF_8), 2), "pinned", "", 1);
+
+        assertThat(job.readValues(OUTPUT)).hasSize(KEY_COUNT + 1);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,38 +27,35 @@ final class HandlerDelays {
     private static final long NONE = -1;
 
     /**
-     * An entry that is due by {@code switchMs} with {@code formerMs} keeps that delay. Any other has {@code delayMs}, but is not due
-     * before both its former time and {@code releaseMs}. Stored times up to {@code closedMs} have been due already.
+     * An entry has {@code delayMs}, but is not due before both {@code releaseMs} and its time under {@code formerMs}. Stored times up to
+     * {@code closedMs} have been due already.
      */
-    private record Delay(long delayMs, long formerMs, long switchMs, long releaseMs, long closedMs) {
+    private record Delay(long delayMs, long formerMs, long releaseMs, long closedMs) {
         static Delay createConstant(long delayMs) {
-            return new Delay(delayMs, delayMs, NONE, NONE, NONE);
+            return new Delay(delayMs, delayMs, NONE, NONE);
         }
 
         static Delay parse(String value) {
             long[] fields =
                     Stream.of(value.split(";", -1)).mapToLong(Long::parseLong).toArray();
-            return new Delay(fields[0], fields[1], fields[2], fields[3], fields[4]);
+            return new Delay(fields[0], fields[1], fields[2], fields[3]);
         }
 
         String format() {
-            return delayMs + ";" + formerMs + ";" + switchMs + ";" + releaseMs + ";" + closedMs;
+            return delayMs + ";" + formerMs + ";" + releaseMs + ";" + closedMs;
         }
 
         long toDueMs(long timeMs) {
             if (timeMs <= closedMs) {
                 return 0;
             }
-            long formerDueMs = addDelay(timeMs, formerMs);
-            return formerDueMs <= switchMs
-                    ? formerDueMs
-                    : Math.max(addDelay(timeMs, delayMs), Math.min(formerDueMs, releaseMs));
+            return Math.max(addDelay(timeMs, delayMs), Math.min(addDelay(timeMs, formerMs), releaseMs));
         }
 
         /** The inverse of {@link #toDueMs}. */
         long toHandlerTimeMs(long streamTimeMs) {
             long timeMs = streamTimeMs - (streamTimeMs < releaseMs ? Math.max(delayMs, formerMs) : delayMs);
-            return Math.max(closedMs, Math.max(Math.min(streamTimeMs, switchMs) - formerMs, timeMs));
+            return Math.max(closedMs, timeMs);
         }
 
         private static long addDelay(long timeMs, long delayMs) {
@@ -151,7 +149,6 @@ final class HandlerDelays {
                     new Delay(
                             delay.delayMs + (needsSwitch ? shiftMs : 0),
                             delay.formerMs + shiftMs,
-                            delay.switchMs,
                             delay.releaseMs,
                             delay.closedMs == NONE ? NONE : delay.closedMs - shiftMs));
             updatePending();
@@ -167,17 +164,16 @@ final class HandlerDelays {
      * Returns whether calls may run.
      *
      * @param taskTimeMs follows every call and promise of this task
-     * @param progress that of the last commit before the execution
+     * @param storeTimesMs gives each store's own time, which can be far behind that of other operators
      * @param watermarks null without ordered stages, where no result reaches another task
      */
-    boolean pollSwitch(long taskTimeMs, InputProgress progress, @Nullable Watermarks watermarks) {
+    boolean pollSwitch(long taskTimeMs, ToLongFunction<String> storeTimesMs, @Nullable Watermarks watermarks) {
         switchMs = Math.max(switchMs, taskTimeMs);
         LogicalTime common = watermarks == null ? LogicalTime.fromTimestamp(switchMs) : watermarks.findCommonTime(key);
         if (isPending && common != null && common.ms() >= switchMs) {
             switchMs = common.ms();
-            TaskTime committed = TaskTime.readCommitted(progress);
-            stores.forEach((name, store) -> delays.put(
-                    name, switchDelay(store, committed.getStoreTime(name).getTimeMs())));
+
+            stores.forEach((name, store) -> delays.put(name, switchDelay(store, storeTimesMs.applyAsLong(name))));
             hasSwitched = true;
             isPending = false;
         }
@@ -194,7 +190,6 @@ final class HandlerDelays {
         return new Delay(
                 delayMs,
                 storeTimeMs < former.releaseMs ? Math.max(former.delayMs, former.formerMs) : former.delayMs,
-                switchMs,
                 switchMs + 1 + storedDelay.toMillis() + delayMs,
                 former.toHandlerTimeMs(storeTimeMs));
     }

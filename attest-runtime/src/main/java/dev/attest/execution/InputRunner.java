@@ -466,7 +466,7 @@ final class InputRunner<K, V> {
                 : values.deserialize(topic, headers, records.copyValue(index));
     }
 
-    /** A record whose key belongs to another task fails if it uses that key in a store. */
+    /** A record whose key belongs to another task fails if it uses that key in a store. An earlier release has accepted that from a custom partitioner. */
     private @Nullable Throwable callCheckedProcessor(Processor<K, V> current, InputRecord<?, ?> record) {
         ResizeGate gate = checks.findStrayKeyGate();
         if (gate == null) {
@@ -474,7 +474,7 @@ final class InputRunner<K, V> {
         }
         scope.getAccess().setKeyListener((node, key) -> {
             String reason = gate.findSecondState(node, key);
-            if (reason != null && scope.hasStateInOneTask(node)) {
+            if (reason != null && !scope.predatesFeatureLevel5() && scope.hasStateInOneTask(node)) {
                 throw scope.getTransaction().interruptCall(new TransientException(reason));
             }
         });

@@ -106,7 +106,7 @@ final class ResizeGate {
                 ? null
                 : ("the record is misrouted, and its key would get a second state in %s: the earlier keys of topic %s agree with"
                                 + " partitioner %s, which puts its key in partition %d. Fix its producer, and skip or dead-letter the"
-                                + " record. If keys may be in any task, declare the topic withAnyPartitionCount()")
+                                + " record. If a custom partitioner has placed it, declare the topic withAnyPartitionCount()")
                         .formatted(
                                 node,
                                 partitions.getTopic(),

@@ -147,7 +147,7 @@ final class TaskScope implements TaskContext {
                 || time.getHandlerDelays()
                         .pollSwitch(
                                 Math.max(highestTimeMs, time.getLatestTimeMs()),
-                                context.progress(),
+                                name -> time.getStoreTime(name).getPurgeTimeMs(),
                                 stageHeaders == null ? null : queries.getWatermarks());
     }
 

@@ -46,14 +46,14 @@ class HandlerDelaysTest {
     void taskThatHasMissedTheEndOfASwitchReportsItsTimeAfterTheRollback() {
         HandlerDelays delays = new HandlerDelays(InputProgress.INITIAL);
         delays.applyVersion(defineJob(0, 10));
-        assertThat(delays.pollSwitch(5, InputProgress.INITIAL, SILENT)).isFalse();
+        assertThat(delays.pollSwitch(5, name -> 5, SILENT)).isFalse();
         InputProgress progress = commit(delays, 5);
 
         HandlerDelays rolledBack = new HandlerDelays(progress);
         rolledBack.applyVersion(defineJob(0, 0));
 
         assertThat(rolledBack.needsPoll()).isTrue();
-        assertThat(rolledBack.pollSwitch(5, progress, SILENT)).isTrue();
+        assertThat(rolledBack.pollSwitch(5, name -> 5, SILENT)).isTrue();
         Map<String, LogicalTime> promises = new TreeMap<>();
         rolledBack.addReportedTime(promises);
         assertThat(promises.values()).containsExactly(LogicalTime.fromTimestamp(5));
@@ -74,7 +74,8 @@ class HandlerDelaysTest {
                 delays.applyVersion(defineJob(nextGraceMs, random.nextLong(30)));
                 delays.shiftTimes(NAME, graceMs - nextGraceMs, /* needsSwitch= */ true);
                 graceMs = nextGraceMs;
-                assertThat(delays.pollSwitch(timeMs + random.nextLong(20), progress, null))
+                long storeTimeMs = timeMs;
+                assertThat(delays.pollSwitch(timeMs + random.nextLong(20), name -> storeTimeMs, null))
                         .isTrue();
                 for (int step = random.nextInt(1, 40); step > 0; step--, timeMs++) {
                     long handlerTimeMs = delays.toHandlerTimeMs(NAME, timeMs);
