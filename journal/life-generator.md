@@ -10,7 +10,7 @@ Most bugs of restore, failover and erasure in 0.4.0 needed two features that no 
 | Where is an erasure among the records? | Search all positions; or pause its subject during the command | The pause. Other keys continue, and each record then knows how many erasures precede it. With the workers down, the subject pays before the task has seen the request |
 | When does a version apply? | Search all switch points; or let each result name its version | The library job names it. For the payments job, a retry that two windows decide differently can have either status, and is counted |
 | From which state does a library job continue? | Parse the plan; or let each result have its index in the task | The index. A wrong one discards results that no loss names, or leaves a record without one |
-| What does a printed loss excuse? | Its task; or what it names | What it names, and only if the run gives a reason. Warnings that can be true in general but not here are listed in `LifeOperator`, and excuse nothing. That found [a loss that named too little](replay-loss-of-a-grown-input.md) |
+| What does a printed loss excuse? | Its task; or what it names | What it names, and only if the run gives a reason. Warnings that can be true in general but not here are listed in `LifeLosses`, and excuse nothing. That found [a loss that named too little](replay-loss-of-a-grown-input.md) |
 
 ## On 0.4.0
 
@@ -34,6 +34,9 @@ It found none of that release's bugs in windows, joins and stages, because its l
 - [A failover read an added input before its start position](start-position-intent.md).
 - [An erasure of the region in between deleted later payments](erasure-between-failovers.md).
 - [A failover was refused after the rollback of an input](failover-after-rollback.md).
+- [A repeated failover paired results with the wrong records](repeated-failover-pairing.md), in two ways.
+- [The rule for `in_total` lost an opening balance](in-total-after-a-duplicate.md).
+- A repeated erasure was missing after a restore from the second region's first snapshot, and a reused ID kept its first time after a canary. They are fixed with [the erasures' tails](erasure-tails.md) and [the longer window](longer-window-after-a-snapshot.md).
 - [A plan named one of a task's partitions](replay-loss-of-a-grown-input.md).
 
 Most need a second loss before the first snapshot of a new changelog. No chosen test had that, because each began with a snapshot.
@@ -46,7 +49,11 @@ Each has a way on that the generator takes, or is printed. All are counted.
 - The restore of a second region that has no snapshot yet needs `--source-stopped`, and repeats the failover.
 - A snapshot can have the window of a canary that was rolled back. A failover then needs workers with that window.
 - After a failover, `recover` refuses a disk that still has its copy from the waiting time, if the job has changed. It must be left out.
-- After two failovers, the offsets in the results can look like those of two applications. The plan then repeats results, and the run ends there.
+- After two failovers, the offsets in the results can look like those of two applications. The plan then repeats results.
+- A replay differs if one import batch has an ID whose retry was a duplicate and another one that had expired. The plan takes the accepted payment for one that preceded the batch.
+- A changelog that is lost directly after its first start leaves no trace in the store. Its copies must be moved away by hand, and a restore can need `--changelog`.
+- An input that is rolled back, and added again after a failover, halts its tasks until `move-input` gives its position.
+- `LifeLosses` lists twelve warnings that were never true in a run. Among them, an output counts as recreated after a failover and a lost control topic.
 - Waiting workers that first start after the mirror has begun are refused if its offsets equal the source's. They need `topics.shared.with` once. The generator starts them first.
 
 ## Wrong guesses
