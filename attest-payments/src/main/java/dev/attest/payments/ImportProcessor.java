@@ -204,7 +204,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
                     key,
                     "a failover has taken its total from results whose payments were not mirrored, so it can already"
                             + " include this balance. Import the row with the field in_total: true if the other cluster had"
-                            + " imported it before the merchant's last mirrored result with the status accepted, and else false."
+                            + " imported it before the merchant's last accepted result without a mirrored payment, and else false."
                             + " Of several that it had imported by then, import only the last, and before any later one");
             return;
         }

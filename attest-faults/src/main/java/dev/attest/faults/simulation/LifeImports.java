@@ -19,6 +19,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import dev.attest.faults.simulation.life.SentRecord;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -108,7 +110,7 @@ final class LifeImports {
                 String refusal = String.valueOf(e.getMessage());
                 Matcher unverified = UNVERIFIED_TOTAL.matcher(refusal);
                 if (unverified.find() && !statements.containsKey(unverified.group(1))) {
-                    statements.put(unverified.group(1), model.hasOpeningInResults(unverified.group(1)));
+                    statements.put(unverified.group(1), model.hasOpeningInResults(unverified.group(1), listInputNumbers(region)));
                     region.environment.recorder().note("life: way on: in_total", refusal);
                 } else if (refusal.contains("erased merchant")
                         && rows.removeIf(row -> model.getErasedKeys().contains(row.merchant()))) {
@@ -118,6 +120,13 @@ final class LifeImports {
                 }
             }
         }
+    }
+
+    private static Set<Integer> listInputNumbers(LifeRegion region) {
+        return region.listPartitions(List.of(LifeJob.INPUT)).stream()
+                .flatMap(partition -> partition.readCommitted(0).stream())
+                .map(SentRecord::readNumber)
+                .collect(Collectors.toSet());
     }
 
     private static String formatRow(Row row, Map<String, Boolean> statements) {

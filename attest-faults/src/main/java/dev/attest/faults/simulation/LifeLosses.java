@@ -42,6 +42,7 @@ record LifeLosses(LifeRegion region, LifeJob job) {
     private static final List<String> TASK_LOSSES = List.of(
             "can be another application's",
             "does not extend the consumer group's",
+            "has lost the schema of its last commit",
             "have preceded an erasure that the task repeats",
             "if some of those results are this application's",
             "Kafka has deleted that input before the task read it",

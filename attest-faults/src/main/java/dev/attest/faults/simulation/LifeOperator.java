@@ -160,7 +160,7 @@ record LifeOperator(
                 runCommand("restore", (process, recovery) -> region.restoreTasks(process, recovery, isFailover));
                 region.selectedChangelogId = null;
                 return;
-            } catch (RefusalException e) {
+            } catch (IllegalStateException e) {
                 String refusal = String.valueOf(e.getMessage());
                 if (!isFailover && refusal.contains("--source-stopped") && !region.heldInputs.isEmpty()) {
                     noteWayOn("the failover again, because this region has no snapshot", refusal);
@@ -179,15 +179,20 @@ record LifeOperator(
         }
     }
 
-    /** Returns whether {@code recover} has left a refused worker or a differing replay. */
+    /** Returns whether {@code recover} has left a refused worker, a failed record or a differing replay. */
     boolean needsFollowUp() {
         return !region.refusals.isEmpty()
+                || region.fleet.hasStall(Stall.Cause.FAILED_RECORD)
                 || region.environment.readHalts().values().stream()
                         .anyMatch(halt -> halt.cause() instanceof HaltCause.DifferingReplay);
     }
 
     void followUpRecovery() {
-        if (region.refusals.isEmpty()) {
+        if (region.fleet.hasStall(Stall.Cause.FAILED_RECORD)) {
+            if (!job.getModel().mayLackResults() || !skipMirroredResults()) {
+                throw new AssertionError("a record has failed: " + region.describeProblems());
+            }
+        } else if (region.refusals.isEmpty()) {
             noteWayOn("the acceptance of a differing replay", region.describeProblems());
             runCommand("resume", (process, recovery) -> recovery.resumeTasks());
         } else if (!lengthenWindow("")) {

@@ -109,8 +109,8 @@ public abstract class LifeModel {
         return BuiltInPartitioner.partitionForKey(key.getBytes(UTF_8), taskCount);
     }
 
-    int countResults(int task) {
-        return resultsByTask.get(task).size();
+    List<Result> listResults(int task) {
+ return resultsByTask.get(task);
     }
 
     /** Forgets the results of {@code task} that the mirror has not copied. */

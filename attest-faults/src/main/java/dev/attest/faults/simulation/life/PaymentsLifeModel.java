@@ -55,7 +55,6 @@ public final class PaymentsLifeModel extends LifeModel {
     /** By merchant and ID. */
     private final Map<List<String>, Imported> imports = new HashMap<>();
 
-    private final Map<String, Boolean> hasOpeningByMerchant = new HashMap<>();
     private final List<ExcusedId> excusedIds = new ArrayList<>();
 
     /** By task, the first record whose ID no printed loss lets expire late. */
@@ -91,9 +90,14 @@ public final class PaymentsLifeModel extends LifeModel {
                 List.of(row.merchant(), row.id()), (key, old) -> new Imported(row, old.firstNumber, Integer.MAX_VALUE));
     }
 
-    /** Returns whether the last accepted result of {@code merchant} includes its opening balance. */
-    public boolean hasOpeningInResults(String merchant) {
-        return hasOpeningByMerchant.getOrDefault(merchant, false);
+    /** Returns whether the last accepted result of {@code merchant} that is not of {@code mirroredNumbers} includes its opening balance. */
+    public boolean hasOpeningInResults(String merchant, Set<Integer> mirroredNumbers) {
+        return listResults(getTask(merchant)).stream()
+                .filter(result -> result.record().key().equals(merchant) && !mirroredNumbers.contains(result.record().number()))
+                .map(result -> RESULT.matcher(result.value()))
+                .filter(fields -> fields.matches() && fields.group(1).equals("accepted"))
+                .map(fields -> Long.parseLong(fields.group(3)) > MIN_OPENING_MINOR / 2)
+                .reduce(false, (earlier, later) -> later);
     }
 
     @Override
@@ -145,7 +149,7 @@ public final class PaymentsLifeModel extends LifeModel {
             if (firstNumber != null && getTask(record.key()) == task && isNamed.test(record.number())) {
                 boolean hasShorterWindow = getMinWindowSeconds(firstNumber) < maxWindowsSeconds.get(getVersion());
                 if (hasShorterWindow || imported != null) {
-                    excusedIds.add(new ExcusedId(record.key(), record.id(), countResults(task)));
+                    excusedIds.add(new ExcusedId(record.key(), record.id(), listResults(task).size()));
                 }
             }
         }
@@ -237,7 +241,7 @@ public final class PaymentsLifeModel extends LifeModel {
                 stamps.put(List.of(record.key(), record.id()), new Stamp(timeSeconds, record.number()));
                 liveTotals.put(record.key(), getLiveTotal(record).add(record.amountMinor(), 1));
             }
-            checkTotal(result, isAccepted, new Total(Long.parseLong(fields.group(3)), Long.parseLong(fields.group(4))));
+            checkTotal(result, new Total(Long.parseLong(fields.group(3)), Long.parseLong(fields.group(4))));
         }
 
         private Total getLiveTotal(SentRecord record) {
@@ -268,7 +272,7 @@ public final class PaymentsLifeModel extends LifeModel {
             Invariant.require(isAccepted ? mayBeAccepted : mayBeDuplicate, () -> record + detail);
         }
 
-        private void checkTotal(Result result, boolean isAccepted, Total actual) {
+        private void checkTotal(Result result, Total actual) {
             SentRecord record = result.record();
             Imported opening = record.erasureCount() == 0 ? imports.get(List.of(record.key(), "")) : null;
             Total balance = Total.ZERO;
@@ -278,9 +282,6 @@ public final class PaymentsLifeModel extends LifeModel {
                 } else {
                     count("life: totals before a lost import is repeated");
                 }
-            }
-            if (isAccepted) {
-                hasOpeningByMerchant.put(record.key(), !balance.equals(Total.ZERO));
             }
             Total expected = getLiveTotal(record).add(balance.amountMinor, balance.count);
             if (excusedMerchants.remove(record.key())
