@@ -8,6 +8,8 @@
 
 **Fix.** The results also have their records' timestamps. Such a tombstone precedes the first result that takes stream time past its own. At its own stream time the offsets decide, because those results are normally of its cluster.
 
+The first region's own tombstone had the same problem if no mirrored result followed it, because the second region's offsets are lower. Once the offsets in the results have gone back, time orders it too. Before that it does not, since a timestamp that was far ahead then can look plausible now.
+
 **Limit.** If late results of the first cluster directly precede the erasure, and the second has processed no timely payment, their offsets can put it too early. An accepted payment then normally makes the replay differ, which is a printed loss.
 
-**Test.** `FailoverErasureTest.erasureOfTheRegionInBetweenKeepsLaterPayments`.
+**Tests.** In `FailoverErasureTest`: `erasureOfTheRegionInBetweenKeepsLaterPayments` and `erasureAfterTheMirroredResultsKeepsThePaymentsOfTheRegionInBetween`.

@@ -53,7 +53,7 @@ Each has a way on that the generator takes, or is printed. All are counted.
 - A replay differs if one import batch has an ID whose retry was a duplicate and another one that had expired. The plan takes the accepted payment for one that preceded the batch.
 - A changelog that is lost directly after its first start leaves no trace in the store. Its copies must be moved away by hand, and a restore can need `--changelog`.
 - An input that is rolled back, and added again after a failover, halts its tasks until `move-input` gives its position.
-- `LifeLosses` lists twelve warnings that were never true in a run. Among them, an output counts as recreated after a failover and a lost control topic.
+- `LifeLosses` lists the warnings that were never true in a run. Among them, an output counts as recreated after a failover and a lost control topic.
 - Waiting workers that first start after the mirror has begun are refused if its offsets equal the source's. They need `topics.shared.with` once. The generator starts them first.
 
 ## Wrong guesses

@@ -50,6 +50,9 @@ final class MirroredErasures {
     /** By {@link Located#importIndex}, the offset of that import. */
     private final Map<Long, Long> importOffsets = new HashMap<>();
 
+    /** Whether the offsets in the results so far have gone back, as after an earlier failover. */
+    private boolean hasLaterCluster;
+
     /**
      * Ignores those {@code erasures} that precede the snapshot.
      *
@@ -152,12 +155,16 @@ final class MirroredErasures {
      * the snapshot's has offsets that only some results share, so those decide only at its own stream time.
      */
     private boolean followsTombstone(Erasure tombstone, TopicPartition input, long inputOffset, long streamTimeMs) {
-        return (hasSnapshotTopics(tombstone) || streamTimeMs == tombstone.streamTimeMs())
-                ? inputOffset >= getPosition(tombstone, input).offset()
-                : streamTimeMs > tombstone.streamTimeMs();
+        boolean hasLaterOffset = inputOffset >= getPosition(tombstone, input).offset();
+        boolean hasLaterTime = streamTimeMs > tombstone.streamTimeMs();
+        return hasSnapshotTopics(tombstone)
+                ? hasLaterOffset || (hasLaterTime && hasLaterCluster)
+                : hasLaterTime || (hasLaterOffset && streamTimeMs == tombstone.streamTimeMs());
     }
 
     private void visitResult(TopicPartition input, long inputOffset, long streamTimeMs, long importIndex) {
+        Erasure.Position previous = sourcePositions.get(input);
+        hasLaterCluster |= previous != null && inputOffset < previous.offset();
         while (!unlocated.isEmpty()
                 && followsTombstone(unlocated.element().tombstone(), input, inputOffset, streamTimeMs)) {
             located.add(new Located(unlocated.remove(), Map.copyOf(offsets), importIndex));

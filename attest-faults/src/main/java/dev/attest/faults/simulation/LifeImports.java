@@ -5,6 +5,7 @@ import dev.attest.faults.simulation.life.LifeJob;
 import dev.attest.faults.simulation.life.PaymentsJob;
 import dev.attest.faults.simulation.life.PaymentsLifeModel;
 import dev.attest.faults.simulation.life.PaymentsLifeModel.Row;
+import dev.attest.faults.simulation.life.SentRecord;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.migration.Importer;
 import dev.attest.testkit.simulation.Scheduler;
@@ -19,11 +20,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import dev.attest.faults.simulation.life.SentRecord;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The imports of a {@link LifeSimulation}, and their repetition after a failover. The producers must pause for both. */
 final class LifeImports {
@@ -110,7 +110,9 @@ final class LifeImports {
                 String refusal = String.valueOf(e.getMessage());
                 Matcher unverified = UNVERIFIED_TOTAL.matcher(refusal);
                 if (unverified.find() && !statements.containsKey(unverified.group(1))) {
-                    statements.put(unverified.group(1), model.hasOpeningInResults(unverified.group(1), listInputNumbers(region)));
+                    statements.put(
+                            unverified.group(1),
+                            model.hasOpeningInResults(unverified.group(1), listInputNumbers(region)));
                     region.environment.recorder().note("life: way on: in_total", refusal);
                 } else if (refusal.contains("erased merchant")
                         && rows.removeIf(row -> model.getErasedKeys().contains(row.merchant()))) {

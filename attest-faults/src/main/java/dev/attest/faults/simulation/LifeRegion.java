@@ -42,6 +42,9 @@ final class LifeRegion extends SimulatedRegion {
     /** Whether the application has run on this cluster before a reset. */
     boolean isFormerCluster;
 
+    /** Whether workers were running at the last loss of topics, and so can have written to the new ones. */
+    boolean hasLostTopicsUnderWorkers;
+
     private final CurrentVersion version;
     private final FaultSchedule faults;
     private final List<StateDisk> firstDisks;

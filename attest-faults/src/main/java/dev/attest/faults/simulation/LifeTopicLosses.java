@@ -23,6 +23,7 @@ record LifeTopicLosses(LifeRun run, LifeFailovers failovers) {
         run.noteStep("lost " + (!losesChangelog ? "control topic" : losesControl ? "topics" : "changelog")
                 + (losesDisks ? " and disks" : "") + (isRestore ? ", restore" : ", recover"));
         boolean areWorkersRunning = run.scheduler.drawChance(0.4);
+        run.region.hasLostTopicsUnderWorkers = areWorkersRunning;
         if (areWorkersRunning) {
             run.noteStep("under running workers");
         } else {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +126,33 @@ class FailoverErasureTest extends RegionTestBase {
         assertThat(plan.losses()).noneMatch(loss -> loss.kind() == Loss.Kind.INCOMPLETE_STATE);
 
         restoreTasks(plan.computeHash());
+
+        assertThat(readNextResult("EUR")).contains("\"total_minor\":3,");
+    }
+
+    /** The aborted records put the tombstone's offset above those in the second region's results. */
+    @Test
+    void erasureAfterTheMirroredResultsKeepsThePaymentsOfTheRegionInBetween() {
+        mirrorLastSnapshot();
+        var aborted = run.source.getCluster().beginTransaction();
+        IntStream.range(0, 8).forEach(index -> aborted.append(createPayment("EUR")));
+        aborted.abort();
+        sendPayments(run.source, 3, "EUR");
+        eraseMerchant();
+        run.source.stopWorkers();
+        run.mirrorAll();
+        run.target.isMirrorFirst = true;
+        restoreTasks();
+        run.source = run.target;
+        run.startTarget();
+        timestampMs += 1_000;
+        sendPayments(run.source, 2, "EUR");
+        run.source.stopWorkers();
+        run.mirrorAll();
+
+        restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan()
+                .computeHash());
 
         assertThat(readNextResult("EUR")).contains("\"total_minor\":3,");
     }

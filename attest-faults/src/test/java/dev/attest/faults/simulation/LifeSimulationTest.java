@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LifeSimulationTest {
@@ -12,6 +13,12 @@ class LifeSimulationTest {
         assertThat(result.failures())
                 .as("failures by seed. Replay one with: attest-faults/simulate --life --seed SEED")
                 .isEmpty();
+        assertThat(result.coverage().getCounts().entrySet().stream()
+                        .filter(count -> count.getKey().startsWith("life: ended by"))
+                        .mapToLong(Map.Entry::getValue)
+                        .sum())
+                .as("runs that an excused wrong result has ended")
+                .isLessThan(2);
         assertThat(result.coverage().getCounts())
                 .containsKeys(
                         "life: payments job",

@@ -22,6 +22,9 @@ public final class CounterLifeModel extends LifeModel {
     private final List<CounterVersion> versions = new ArrayList<>();
     private final List<Excuse> excuses = new ArrayList<>();
 
+    /** The excuses that have ended, by the index of the result that has ended them. */
+    private final List<Map.Entry<Integer, Excuse>> endedExcuses = new ArrayList<>();
+
     public CounterLifeModel(int taskCount, Coverage coverage) {
         super(taskCount, coverage);
     }
@@ -54,6 +57,23 @@ public final class CounterLifeModel extends LifeModel {
         };
     }
 
+    /** A mirror that ends before a task has continued can lack the repeats that an earlier plan has printed. */
+    @Override
+    public void truncateResults(int task, int mirroredCount) {
+        super.truncateResults(task, mirroredCount);
+        for (var ended : List.copyOf(endedExcuses)) {
+            if (ended.getValue().task == task && ended.getKey() >= mirroredCount) {
+                endedExcuses.remove(ended);
+                excuses.add(ended.getValue());
+            }
+        }
+    }
+
+    /** Returns whether a plan has let {@code task} repeat results, so that a disk can be of a discarded history. */
+    public boolean hasRepeated(int task) {
+        return endedExcuses.stream().anyMatch(ended -> ended.getValue().task == task);
+    }
+
     boolean hasRemovedInput() {
         return versions.stream()
                 .anyMatch(version -> !versions.get(getVersion()).inputs().containsAll(version.inputs()));
@@ -77,8 +97,12 @@ public final class CounterLifeModel extends LifeModel {
             }
             if (index >= firstNewIndex) {
                 // A task that processes a later record has continued, so the loss excuses nothing further.
-                excuses.removeIf(
-                        excuse -> excuse.task == task && result.record().number() >= excuse.endNumber);
+                for (Excuse excuse : List.copyOf(excuses)) {
+                    if (excuse.task == task && result.record().number() >= excuse.endNumber) {
+                        excuses.remove(excuse);
+                        endedExcuses.add(Map.entry(index, excuse));
+                    }
+                }
             }
             state.checkResult(result);
             effective.add(result);

@@ -110,7 +110,7 @@ public abstract class LifeModel {
     }
 
     List<Result> listResults(int task) {
- return resultsByTask.get(task);
+        return resultsByTask.get(task);
     }
 
     /** Forgets the results of {@code task} that the mirror has not copied. */

@@ -93,7 +93,8 @@ public final class PaymentsLifeModel extends LifeModel {
     /** Returns whether the last accepted result of {@code merchant} that is not of {@code mirroredNumbers} includes its opening balance. */
     public boolean hasOpeningInResults(String merchant, Set<Integer> mirroredNumbers) {
         return listResults(getTask(merchant)).stream()
-                .filter(result -> result.record().key().equals(merchant) && !mirroredNumbers.contains(result.record().number()))
+                .filter(result -> result.record().key().equals(merchant)
+                        && !mirroredNumbers.contains(result.record().number()))
                 .map(result -> RESULT.matcher(result.value()))
                 .filter(fields -> fields.matches() && fields.group(1).equals("accepted"))
                 .map(fields -> Long.parseLong(fields.group(3)) > MIN_OPENING_MINOR / 2)
@@ -139,17 +140,20 @@ public final class PaymentsLifeModel extends LifeModel {
                     ? getVersion() > 0
                     : kind == Loss.Kind.MISSING_IMPORTS && hasDoubtedImport();
         }
-        // A replay decides otherwise only for an imported ID, or for one that has had a shorter window.
+        // A replay decides otherwise only for a retry: if imported IDs have changed stream time, or its ID has had a
+        // shorter window.
+        boolean hasImportedId = imports.values().stream()
+                .anyMatch(imported -> !imported.row.isTotal() && getTask(imported.row.merchant()) == task);
         Map<List<String>, Integer> firstNumbers = new HashMap<>();
         imports.forEach((id, imported) -> firstNumbers.put(id, imported.firstNumber));
         for (SentRecord record : getRecords()) {
             List<String> id = List.of(record.key(), record.id());
-            Imported imported = imports.get(id);
             Integer firstNumber = firstNumbers.putIfAbsent(id, record.number());
             if (firstNumber != null && getTask(record.key()) == task && isNamed.test(record.number())) {
                 boolean hasShorterWindow = getMinWindowSeconds(firstNumber) < maxWindowsSeconds.get(getVersion());
-                if (hasShorterWindow || imported != null) {
-                    excusedIds.add(new ExcusedId(record.key(), record.id(), listResults(task).size()));
+                if (hasShorterWindow || hasImportedId) {
+                    excusedIds.add(new ExcusedId(
+                            record.key(), record.id(), listResults(task).size()));
                 }
             }
         }
@@ -261,7 +265,7 @@ public final class PaymentsLifeModel extends LifeModel {
             boolean mayBeAccepted = stamp == null || isDoubted || stamp.seconds < retainedSeconds;
             boolean mayBeDuplicate = stamp != null
                     && (timeSeconds - stamp.seconds <= maxWindowsSeconds.get(result.version())
-                            || stamp.number < timelyNumbers.getOrDefault(task, 0));
+                            || mayExpireLate(stamp, result));
             if (stamp != null) {
                 count(
                         mayBeAccepted && mayBeDuplicate
@@ -270,6 +274,15 @@ public final class PaymentsLifeModel extends LifeModel {
             }
             String detail = " at " + timeSeconds + " s with " + stamp + " has the result " + result.value();
             Invariant.require(isAccepted ? mayBeAccepted : mayBeDuplicate, () -> record + detail);
+        }
+
+        /** Such an ID has at most the time of the last record before the loss. */
+        private boolean mayExpireLate(Stamp stamp, Result result) {
+            int timelyNumber = timelyNumbers.getOrDefault(task, 0);
+            return stamp.number < timelyNumber
+                    && getRecords().subList(0, timelyNumber).stream()
+                            .anyMatch(earlier -> timeSeconds - earlier.timestampMs() / 1000
+                                    <= maxWindowsSeconds.get(result.version()));
         }
 
         private void checkTotal(Result result, Total actual) {
