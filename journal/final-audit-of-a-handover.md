@@ -11,12 +11,14 @@
 
 **Fix.** Only a task's present owner may append such a checkpoint. So a stopping worker finishes each acquisition that it has begun, for at most 2 s. When a task leaves it, it commits its empty transactions, and only then audits.
 
-That first version still halted 2 of 12 tasks on a real broker. From the code: a successor gave its claim up before it had read it back, or when the placement ended while it waited for the release. It now keeps the claim until another worker's follows. The second version halted 3 of 12: a closing worker did not wake the task for that release. The simulation showed neither.
+That first version still halted 2 of 12 tasks on a real broker. From the code: a successor gave its claim up before it had read it back, or when the placement ended while it waited for the release. It now keeps the claim until another worker's follows. The second version halted 3 of 12: a closing worker did not wake the task for that release. The simulation showed neither. The third passed the tester's script once, with four stops.
 
 **Tests.** `ResultAttributionTest#stopOfAllWorkersAuditsEveryResult` and `#stopUnderLoadAuditsEveryOffset`.
 
+That rule is not enforced at the append. A last round that began while another worker was placed ends once that one's claim is read. The round of a closing worker continues, as it always has: ending it too halted a task in the second test. So the unsafe order above remains possible if the successor's first commit is then lost.
+
 **Cost.** A stop takes up to one acquisition and one empty commit longer.
 
-**Limit.** A successor that cannot read the changelog within those 2 s leaves the results unaudited, as a crash does.
+**Limit.** A successor whose acquisition takes longer than those 2 s leaves the results unaudited, as a crash does.
 
 **Wrong guess.** That a test needs only two stops in quick succession. A simulated successor finishes its acquisition within milliseconds, so the test holds it back.

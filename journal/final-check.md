@@ -35,7 +35,7 @@ A search now says whether it is a proof (`LostCommitCheck.isProof`). Before, a c
 | --- | --- |
 | A loss without a range excused its task for the rest of the run | Only the differences of its own recovery |
 | "Unverified results" excused a retained record that no task had processed | It does not |
-| A start as a new application was excluded if any disk was empty | Only if the starting worker's is. Runs in which another disk survives are counted apart |
+| A start as a new application was excluded if any disk was empty | Only if the starting worker's is, and no output has merely expired. Runs in which another disk survives are counted apart |
 | Any refusal was accepted if a task had no disk | None is. Added partitions excuse only a refusal that names them |
 
 The simulated operator now also reads the consumer group's offsets, as the command does, and `--dense` draws incidents of many kinds.

@@ -90,7 +90,7 @@ Then the changelog has no gap, but the output does. The paused owner committed, 
 | End the session at any election with such a gap | A task's own empty transactions leave one, so most elections would end sessions |
 | Read the gap without comparing epochs | Another application's transactions would end every session at once |
 
-**Tests:** `LostClaimTest#ownerWhoseFenceIsLostWithTheCommitOfItsSuccessorRepeatsNoResult` and `#foreignTransactionBeforeAnElectionHaltsNoTask`. `LOST_COMMITS` in the model holds for 93,629 states, and forks without the check. The loss was not tried on real brokers.
+**Tests:** `LostClaimTest#ownerWhoseFenceIsLostWithTheCommitOfItsSuccessorRepeatsNoResult` and `#foreignTransactionBeforeAnElectionHaltsNoTask`. `LOST_COMMITS` in the model holds for 93,629 states, and forks without the check. It assumes that the check finds the results, so only the tests cover the three offsets and the comparison of epochs. The loss was not tried on real brokers.
 
 **Cost:** two concurrent fetches for a commit after such a gap, which is each commit if another producer writes the same partition. It was not timed.
 

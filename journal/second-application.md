@@ -74,7 +74,7 @@ ID after the loss of the first one's control topic or of all its topics, were re
 
 ## An output that has expired
 
-The first of those pairs used to include an output whose records have all expired. That is the likeliest case: the results, the group's offsets and the state flag of a stopped application all expire after 7 days by default. A new application seldom has such an output, so an empty partition with deleted records now refuses the start, except before a handover. `attest reset` permits it (`FirstStartAdmissionTest.outputWhoseRecordsHaveAllExpiredCausesARefusalUntilAReset`).
+The first of those pairs used to include an output whose records have all expired. That is the likeliest case: the results, the group's offsets and the state flag of a stopped application all expire after 7 days by default. A new application seldom has such an output, so an empty partition with deleted records now refuses the start, except before a handover. `attest reset` permits it (`FirstStartAdmissionTest.outputWhoseRecordsHaveAllExpiredCausesARefusalUntilAReset`). So does a partition that retains only markers and aborted records. Generated damage found that case once its exclusion was narrowed: the marker of a lost session followed the deletion, and results repeated (`#markerAfterExpiredResultsCausesARefusal`).
 
 ## Two exemptions that were wrong
 

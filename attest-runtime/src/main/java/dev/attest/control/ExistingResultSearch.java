@@ -125,7 +125,12 @@ final class ExistingResultSearch {
             TopicPartition output, long start, long end, long distance) {
         long offset = Math.max(start, end - distance);
         return continueUnlessFound(
-                readCommittedResults(output, offset, end, new HashMap<>()).thenCompose(this::compareSamples),
+                readCommittedResults(output, offset, end, new HashMap<>())
+                        .thenCompose(samples ->
+                                // Markers and aborted records can follow the expired ones.
+                                samples.isEmpty() && offset == start
+                                        ? describeEmptyPartition(output, start)
+                                        : compareSamples(samples)),
                 () -> offset == start ? NOT_FOUND : searchRange(output, start, end, distance * DISTANCE_FACTOR));
     }
 

@@ -83,6 +83,10 @@ public final class Task {
     private @Nullable StoreException reportedFailure;
     private final HaltedTaskAudit haltedAudit;
     private @Nullable TaskAudit finalAudit;
+
+    /** The released claim, if {@link #finalAudit} began while another worker was still placed to follow it. */
+    private @Nullable SessionClaim finalClaim;
+
     private boolean hasBatchReadFailed;
     private long nextClaimMs = Long.MIN_VALUE;
     private long claimMs;
@@ -248,7 +252,8 @@ public final class Task {
         if (!(phase instanceof Running)) {
             reads.refuseAll(partition, phase.getName());
         }
-        if (finalAudit != null && finalAudit.pollFinalRound()) {
+        // A successor's results can precede the ends that the checkpoint would state.
+        if (finalAudit != null && ((finalClaim != null && finalClaim.hasSuccessor()) || finalAudit.pollFinalRound())) {
             finalAudit = null;
         }
         firstNeededOffset = findFirstNeededOffset();
@@ -531,6 +536,7 @@ public final class Task {
                                 || (host.isStopping() && !task.getClaim().hasSuccessor())
                         : fault.kind() == Fault.Kind.PROCESSOR)) {
             finalAudit = task.getAudit();
+            finalClaim = fault == null && !host.isClosing() && hasOwner() ? task.getClaim() : null;
             finalAudit.requestFinalRound(idleEnd);
             // After a failed claim, a successor can have published later positions.
             if (isClaimValid) {

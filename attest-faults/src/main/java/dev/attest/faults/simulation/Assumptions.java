@@ -30,7 +30,8 @@ final class Assumptions {
                 .getTopics();
         boolean hasResults = topics.outputs().stream()
                 .filter(topic -> !topics.managed().contains(topic))
-                .anyMatch(this::hasRecords);
+                .anyMatch(topic -> hasRecords(topic)
+                        || (!environment.workload().getProgram().hasHeldInput() && hasHadRecords(topic)));
         looksNew |= !cluster.isStateFlagSet()
                 && cluster.getGroupOffsets().isEmpty()
                 && !hasRecords(topics.getChangelog())
@@ -41,6 +42,12 @@ final class Assumptions {
         return cluster.listPartitions().stream()
                 .anyMatch(partition -> partition.getName().topic().equals(topic)
                         && !partition.readCommitted(0).isEmpty());
+    }
+
+    private boolean hasHadRecords(String topic) {
+        return cluster.listPartitions().stream()
+                .anyMatch(partition -> partition.getName().topic().equals(topic)
+                        && partition.getOffsets().start() > 0);
     }
 
     void observeEvent(Event event) {

@@ -223,10 +223,11 @@ final class DamageRun {
 
             // An unfinished cut-over of a deleted input needs a reset.
             String message = String.valueOf(e.getMessage());
-            boolean mayRefuse = profile.hasDamage(
-                    damage -> (damage.operation() == Operation.ADD_PARTITION && message.contains("partitions"))
-                            || (damage.equals(new Damage(Operation.DELETE, Target.INPUT))
-                                    && message.contains("has not finished replaying the former topic")));
+            boolean mayRefuse = profile.hasDamage(damage -> (damage.operation() == Operation.ADD_PARTITION
+                            && environment.scenario().taskCount() > 1
+                            && message.contains("partitions"))
+                    || (damage.equals(new Damage(Operation.DELETE, Target.INPUT))
+                            && message.contains("has not finished replaying the former topic")));
             if (!mayRefuse || !(e instanceof RefusalException)) {
                 environment.recorder().recordViolation("EveryHaltHasARecovery", e.toString(), e);
                 environment.recorder().throwIfViolated();

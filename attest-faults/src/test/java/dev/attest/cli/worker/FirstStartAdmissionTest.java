@@ -196,6 +196,16 @@ class FirstStartAdmissionTest {
     }
 
     @Test
+    void markerAfterExpiredResultsCausesARefusal() {
+        Host host = new Host("app", "input", "output");
+        appendResult("p-1").commit();
+        scheduler.runFor(100);
+        cluster.getPartition(new TopicPartition("output", LAST_PARTITION)).deleteBefore(1);
+
+        assertRefused(host, "offset 0 of output-39 has expired");
+    }
+
+    @Test
     void resultOfARecreatedInputCausesARefusalWhetherItIsEmptyOrRefilled() {
         Host host = new Host("app", "input", "output");
         appendResult("p-1").commit();

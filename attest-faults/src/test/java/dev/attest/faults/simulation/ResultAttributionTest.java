@@ -216,7 +216,7 @@ class ResultAttributionTest extends LoadedFleetTestBase {
 
     /** A busy session has begun its next transaction, whose marker must precede the last checkpoint. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {1, 2, 3})
     void stopUnderLoadAuditsEveryOffset(int workerCount) {
         outputPartitionCount = TASK_COUNT;
         truncationDelayMs = 3_600_000;
@@ -225,7 +225,7 @@ class ResultAttributionTest extends LoadedFleetTestBase {
             fleet.machines().forEach(machine -> machine.setEnabled(false));
             for (WorkerProcess process : fleet.listProcesses()) {
                 process.requestStop();
-                runFor(3L * round);
+                runFor(round < 9 ? 3L * round : 20L * (round - 7));
             }
             expireOutputsAfterStop();
             fleet.machines().forEach(machine -> machine.setEnabled(true));

@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation.oracle;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,14 +36,23 @@ final class Acceptances {
 
     /** Returns the first acceptance for any of {@code inputs}, or for any input of the task if that list is empty. */
     long findTimeMs(Deviation.Kind kind, int task, List<ConsumerRecord<byte[], byte[]>> inputs) {
-        Key first = inputs.stream()
-                .map(input -> new Key(kind, task, input))
-                .min(Comparator.comparingLong(key -> timesMs.getOrDefault(key, NEVER)))
-                .orElse(new Key(kind, task, null));
-        if (timesMs.containsKey(first)) {
+        Key first = new Key(kind, task, null);
+        long firstMs = timesMs.getOrDefault(first, NEVER);
+        if (!inputs.isEmpty()) {
+            firstMs = NEVER;
+            for (ConsumerRecord<byte[], byte[]> input : inputs) {
+                Key key = new Key(kind, task, input);
+                long timeMs = timesMs.getOrDefault(key, NEVER);
+                if (timeMs < firstMs) {
+                    first = key;
+                    firstMs = timeMs;
+                }
+            }
+        }
+        if (firstMs != NEVER) {
             permanentKeys.add(first);
         }
-        return timesMs.getOrDefault(first, NEVER);
+        return firstMs;
     }
 
     /** Removes what only a loss without a range has accepted, unless {@link #findTimeMs} has returned it. */
