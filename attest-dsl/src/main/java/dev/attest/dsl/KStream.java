@@ -366,7 +366,11 @@ public final class KStream<K, V> {
     /** Returns this stream with each key in one task, for the stateful step {@code name}. */
     KStream<K, V> requirePartitioned(String label, String name) {
         if (!shape.has(Shape.Trait.PARTITIONED)) {
-            return addStage(label, name + "-repartition");
+            KStream<K, V> staged = addStage(label, name + "-repartition");
+            // The windows behind a stage that 0.4.0 lacked must not start to combine at the upgrade.
+            return shape.has(Shape.Trait.PARTITIONED_BY_EACH_HASH)
+                    ? new KStream<>(graph, staged.step, staged.shape.without(Shape.Trait.ONE_OPERATOR), lateTopic, null)
+                    : staged;
         }
         graph.requireOneHash(label, shape);
         return this;

@@ -27,6 +27,8 @@ record Shape<K, V>(
     enum Trait {
         /** Each key is in one task. */
         PARTITIONED,
+        /** Like {@link #PARTITIONED}, if all merged streams have used one hash. Release 0.4.0 assumed that, and added no stage. */
+        PARTITIONED_BY_EACH_HASH,
         /** A stage of the job has selected the tasks, and not a producer, whose hash can be another. */
         STAGED,
 
@@ -42,7 +44,7 @@ record Shape<K, V>(
         Shape<K, V> shape = new Shape<>(
                         topic.keySerde(), topic.valueSerde(), ALL_TRAITS, 0, extraDelayMs, List.of(topic))
                 .without(Trait.STAGED);
-        return topic.hasAnyPartitionCount() ? shape.without(Trait.PARTITIONED) : shape;
+        return topic.hasAnyPartitionCount() ? shape.withoutPartitioning() : shape;
     }
 
     boolean has(Trait trait) {
@@ -65,6 +67,10 @@ record Shape<K, V>(
         return withTraits(traits.stream().filter(trait -> trait != removed).collect(Collectors.toSet()));
     }
 
+    Shape<K, V> withoutPartitioning() {
+        return without(Trait.PARTITIONED).without(Trait.PARTITIONED_BY_EACH_HASH);
+    }
+
     Shape<K, V> withDelayMs(long value) {
         return new Shape<>(keySerde, valueSerde, traits, value, extraDelayMs, sources);
     }
@@ -79,7 +85,7 @@ record Shape<K, V>(
     }
 
     <K2> Shape<K2, V> withNewKeys() {
-        return this.<K2>withKeySerde(null).without(Trait.PARTITIONED);
+        return this.<K2>withKeySerde(null).withoutPartitioning();
     }
 
     <K2, V2> Shape<K2, V2> withNewRecords() {

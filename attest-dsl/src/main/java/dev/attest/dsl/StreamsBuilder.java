@@ -48,7 +48,7 @@ public final class StreamsBuilder {
                 graph,
                 step,
                 Shape.of(topic, () -> requireExtractedDelayMs(step.getLabel(), topic))
-                        .without(Shape.Trait.PARTITIONED)
+                        .withoutPartitioning()
                         .without(Shape.Trait.TIMED));
     }
 

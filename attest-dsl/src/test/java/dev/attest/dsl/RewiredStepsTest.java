@@ -256,4 +256,71 @@ class RewiredStepsTest {
 
         assertThat(driver.readOutput(OUTPUT)).extracting(InputRecord::getValue).containsExactly(1L, 2L);
     }
+
+    private static <V> ApplicationBuilder defineStagedCount(String stage, Serde<V> serde, V value) {
+        StreamsBuilder job = new StreamsBuilder();
+        job.stream(INPUT)
+                .mapValues(text -> value)
+                .withValueSerde(serde)
+                .repartition(stage)
+                .count("counts")
+                .toStream()
+                .to(OUTPUT);
+        return job.toApplicationBuilder();
+    }
+
+    @Test
+    void stageWithAnotherSerdeNeedsAnotherName() {
+        start(defineStagedCount("first", Serdes.Long(), 1L));
+        driver.send(INPUT, "key", "", START_MS);
+
+        assertThatThrownBy(() -> deploy(defineStagedCount("first", Serdes.Double(), 1.0)))
+                .hasMessageContaining("Give the stage another name");
+
+        start(defineStagedCount("first", Serdes.Long(), 1L));
+        driver.send(INPUT, "key", "", START_MS);
+        deploy(defineStagedCount("second", Serdes.Double(), 1.0)
+                .dropTopic(Topic.managed("first", STRINGS, Serdes.Long())));
+        driver.send(INPUT, "key", "", START_MS);
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly(1L, 2L);
+    }
+
+    private static ApplicationBuilder defineTableJoin(boolean writesUpdates) {
+        StreamsBuilder job = new StreamsBuilder();
+        KTable<String, String> rows = job.table(OTHER);
+        job.stream(INPUT)
+                .repartition("stage")
+                .leftJoin("joined", rows, (value, row) -> 1L)
+                .to(OUTPUT);
+        if (writesUpdates) {
+            rows.toStream().mapValues(row -> 1L).to(MIDDLE);
+        }
+        return job.toApplicationBuilder();
+    }
+
+    @Test
+    void tableThatWouldLoseItsVersionsIsRefused() {
+        start(defineTableJoin(false));
+        driver.send(OTHER, "key", "row", START_MS);
+
+        assertThatThrownBy(() -> deploy(defineTableJoin(true))).hasMessageContaining("would lose its earlier rows");
+    }
+
+    /** In 0.4.0, the merge had no stage, and its windows did not combine. */
+    @Test
+    void stageBehindAMergeOfTwoHashesMakesNoWindowsCombine() {
+        StreamsBuilder job = new StreamsBuilder();
+        job.stream(INPUT)
+                .merge(job.stream(OTHER).repartition("other-by-key"))
+                .deduplicate("seen", value -> value, STRINGS, ofHours(1))
+                .keyBy("by-value", value -> value, STRINGS)
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ZERO))
+                .count("counts")
+                .toStream()
+                .to(OUTPUT);
+
+        assertThat(job.describe())
+                .contains("stage(seen-repartition)", "stage(by-value)")
+                .doesNotContain("counts-partials");
+    }
 }

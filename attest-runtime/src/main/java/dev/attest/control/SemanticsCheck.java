@@ -24,6 +24,9 @@ final class SemanticsCheck {
                         own.tables().stream().map(table -> findTableConflict(agreed, table)),
                         agreed.stores().values().stream().map(store -> findStoreConflict(agreed, next, store)),
                         own.outputRoutes().keySet().stream().map(topic -> findOutputConflict(agreed, next, topic)),
+                        own.stageFormats().keySet().stream()
+                                .map(stage -> findStageConflict(agreed.semantics(), own, stage)),
+                        own.tables().stream().map(table -> findVersionConflict(agreed.semantics(), own, table)),
                         own.deferredWindows().stream()
                                 .filter(name -> agreed.semantics() == null
                                         && agreed.stores().containsKey(name))
@@ -58,6 +61,31 @@ final class SemanticsCheck {
                 : ("it has read topic %s in another way, so this worker's table '%s' would lack the earlier rows. First deploy"
                                 + " a version that drops that topic and any store of its rows, and then add the table")
                         .formatted(table.topic(), table.store());
+    }
+
+    /** Both versions write and read a stage during a deployment. */
+    private static @Nullable String findStageConflict(@Nullable Semantics agreed, Semantics own, String stage) {
+        String former = agreed == null ? null : agreed.stageFormats().get(stage);
+        String format = own.stageFormats().get(stage);
+        return former == null || former.equals(format)
+                ? null
+                : ("stage %s has the format \"%s\", but this worker's is \"%s\". Give the stage another name and drop the former one,"
+                                + " which empties it")
+                        .formatted(stage, former, format);
+    }
+
+    private static @Nullable String findVersionConflict(
+            @Nullable Semantics agreed, Semantics own, Semantics.Table table) {
+        return agreed != null
+                        && own.hasOrderedStages()
+                        && agreed.tables().contains(table)
+                        && agreed.versionedTables().contains(table.store())
+                        && !own.versionedTables().contains(table.store())
+                ? ("table '%s' can be ahead of the records that join it, and this worker would lose its earlier rows, because it"
+                                + " processes the table's updates. First deploy a version that drops topic %s and that store, or read"
+                                + " the updates in another application")
+                        .formatted(table.store(), table.topic())
+                : null;
     }
 
     /** Returns, by source topic, a store whose keys that topic's producers place in one definition, and a stage in the other. */

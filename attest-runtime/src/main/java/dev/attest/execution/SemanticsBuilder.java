@@ -74,7 +74,29 @@ final class SemanticsBuilder {
                 MigrationSwitch.selectDeferred(application.lifecycle().migrations()).stream()
                         .map(migration -> StoreLayout.getName(migration.former()))
                         .sorted()
-                        .toList());
+                        .toList(),
+                listStageFormats(),
+                listVersionedTables());
+    }
+
+    private SortedMap<String, String> listStageFormats() {
+        SortedMap<String, String> formats = new TreeMap<>();
+        application.inputs().stream()
+                .filter(application::isStage)
+                .map(Application.InputBinding::topic)
+                .forEach(topic -> formats.put(
+                        topic.resolveName(applicationId),
+                        getSerdeName(topic.keySerde()) + ", " + getSerdeName(topic.valueSerde())));
+        return formats;
+    }
+
+    private List<String> listVersionedTables() {
+        return application.inputs().stream()
+                .filter(input -> application.hasOrderedStages() && !application.isStage(input))
+                .flatMap(input -> Stream.ofNullable(input.findMaterializedStore()))
+                .map(KeyValueSpec::name)
+                .sorted()
+                .toList();
     }
 
     private SortedMap<String, List<Semantics.Route>> listOutputRoutes() {

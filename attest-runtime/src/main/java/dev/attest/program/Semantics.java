@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param stores how the application reads each store, under the name in its definition, and each former store that it migrates
  * @param outputRoutes by each output that is no stage, the declared ways on which records reach it
  * @param deferredWindows the former stores whose migration needs a time that all tasks agree on
+ * @param stageFormats the classes of each stage's Serdes
+ * @param versionedTables the stores of tables that can be ahead of their readers, which then read earlier versions
  */
 public record Semantics(
         boolean hasOrderedStages,
@@ -18,7 +20,9 @@ public record Semantics(
         SortedMap<String, Store> stores,
         List<Table> tables,
         SortedMap<String, List<Route>> outputRoutes,
-        List<String> deferredWindows) {
+        List<String> deferredWindows,
+        SortedMap<String, String> stageFormats,
+        List<String> versionedTables) {
     /**
      * The meaning of one store's entries.
      *

@@ -1,0 +1,111 @@
+package dev.attest.testkit;
+
+import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.api.Application;
+import dev.attest.api.Topic;
+import dev.attest.dsl.KStream;
+import dev.attest.dsl.StreamsBuilder;
+import dev.attest.dsl.TimeWindows;
+import dev.attest.faults.KnownBug;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+
+/** A new version adds steps beside a backlog, or is rolled back. */
+class AddedStepsTest {
+    private static final Topic<String, String> INPUT = SimulatedJob.createTopic("input");
+    private static final Topic<String, String> OTHER = SimulatedJob.createTopic("other");
+    private static final Topic<String, String> ROWS = SimulatedJob.createTopic("rows");
+    private static final Topic<String, String> OUTPUT = SimulatedJob.createTopic("output");
+    private static final Topic<String, Long> MIDDLE = Topic.of("middle", Serdes.String(), Serdes.Long());
+    private static final Topic<String, String> SUMS = SimulatedJob.createTopic("sums");
+    private static final long START_MS = 1_200_000_000_000L;
+
+    private static Application defineRollUp(boolean hasRollUp) {
+        StreamsBuilder job = new StreamsBuilder();
+        job.stream(OTHER).to(OUTPUT);
+        if (hasRollUp) {
+            job.stream(INPUT, record -> Long.parseLong(record.requireValue()))
+                    .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ofSeconds(10)))
+                    .count("minutes")
+                    .toStream()
+                    .to(MIDDLE);
+            job.stream(MIDDLE)
+                    .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ZERO))
+                    .reduce("sums", Long::sum)
+                    .toStream()
+                    .filter((key, sum) -> key.equals("key"))
+                    .mapValues(sum -> sum.toString())
+                    .to(SUMS);
+        }
+        return job.build();
+    }
+
+    private static long sumHistory(boolean isAddedLater) {
+        SimulatedJob job = new SimulatedJob(defineRollUp(true), 1);
+        long liveMs = job.scheduler.getEpochMs();
+        job.sendRecord(OTHER, 0, "key", "", liveMs);
+        for (int minute : new int[] {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 100, 120}) {
+            long timeMs = liveMs + ofMinutes(minute - 180L).toMillis();
+            job.sendRecord(INPUT, 0, minute < 100 ? "key" : "end", Long.toString(timeMs), liveMs);
+        }
+        if (isAddedLater) {
+            job.deployVersion(defineRollUp(false));
+        }
+        job.deployVersion(defineRollUp(true));
+        return job.readValues(SUMS).stream().mapToLong(Long::parseLong).sum();
+    }
+
+    @Test
+    void rollUpOfTheFirstVersionCountsItsHistory() {
+        assertThat(sumHistory(/* isAddedLater= */ false)).isEqualTo(10);
+    }
+
+    @Test
+    @KnownBug("the sum of the added windows")
+    void addedRollUpCountsAHistoryBehindTheTaskTime() {
+        assertThat(sumHistory(/* isAddedLater= */ true))
+                .as("the sum of the added windows")
+                .isEqualTo(10);
+    }
+
+    private static Application defineJoin(boolean hasGlobalTable) {
+        StreamsBuilder job = new StreamsBuilder();
+        KStream<String, String> joined = job.stream(INPUT).leftJoin("row", job.table(ROWS), (value, row) -> row);
+        if (hasGlobalTable) {
+            joined = joined.leftJoin("rate", job.globalTable(OTHER), (key, value) -> key, (value, row) -> value);
+        }
+        joined.to(OUTPUT);
+        return job.build();
+    }
+
+    @Test
+    @KnownBug("the row after the rollback")
+    void backlogJoinsTheRowOfItsTimeAfterTheRollbackOfAGlobalTable() {
+        SimulatedJob job = new SimulatedJob(defineJoin(false), 1);
+        job.sendRecord(ROWS, 0, "key", "old", START_MS);
+        job.restartWorker();
+        job.deployVersion(defineJoin(true));
+        job.stopWorker();
+        job.sendRecord(INPUT, 0, "key", "", START_MS + 1_000);
+        job.sendRecord(ROWS, 0, "key", "new", START_MS + ofMinutes(120).toMillis());
+        var backlog = job.cluster.getPartition(new TopicPartition(INPUT.name(), 0));
+        backlog.beginOutage();
+        job.startWorker();
+        job.scheduler.runFor(30_000);
+        job.stopWorker();
+        backlog.endOutage();
+
+        job.deployVersion(defineJoin(false));
+        job.scheduler.runFor(120_000);
+
+        assertThat(job.readValues(OUTPUT))
+                .singleElement()
+                .as("the row after the rollback")
+                .isEqualTo("old");
+    }
+}
