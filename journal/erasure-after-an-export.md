@@ -18,6 +18,8 @@ The export states each task's number of tombstones. Without it, an erasure just 
 
 **A table's reload** was listed beside this, but only deletes rows, and a first load does not restart after an erasure.
 
+**A model tester broke this twice.** An erasure from before a growth and before the export was repeated, and deleted a later payment in the added partition: its tombstone lacks that partition, which was not compared (`erasureBeforeAGrowthAndTheBackupIsNotRepeated`). And a second import of the export brought the total back, because `isErased` hashed only with the own application ID (`repeatedImportOfTheBackupDoesNotUndoAnInheritedErasure`).
+
 **Cost.** One more read of the old control topics at the start and at the takeover.
 
 **Tests.** `RestoreSimulationTest`: `cutoverRepeatsAnErasureThatHasFollowedTheBackup`, `moveToANewInputRepeatsAnErasureThatHasFollowedTheBackup` and `runningApplicationRefusesOnlyABackupThatPrecedesAnErasure`.

@@ -12,4 +12,4 @@
 
 **Cost.** IDs can stay in the window for longer than they did originally. Until payments reach the import's time, a new backup lacks that time. Each processor reads the import ledger once.
 
-**Why the late expiry stays.** In history A, a payment precedes the import and its ID keeps the payment's time. In history B, it follows the import, whose timestamps have advanced stream time. The export, the imported files, the input and the results are equal in both, and a reuse between the two expiries is new in A and a duplicate in B. Only the old changelog has the order, and a restore follows its loss. The later time accepts no duplicate. `cutover` now prints that late expiry before the replay, if a payment since the backup is earlier than an imported ID (`RestoreSimulationTest.repeatedImportThatProlongsAWindowNeedsAnAcceptance`). Recording each import's input offsets in the control topic would make it exact while that topic survives. That was not built.
+**Why the late expiry stays.** In history A, a payment precedes the import and its ID keeps the payment's time. In history B, it follows the import, whose timestamps have advanced stream time. The export, the imported files, the input and the results are equal in both, and a reuse between the two expiries is new in A and a duplicate in B. Only the old changelog has the order, and a restore follows its loss. The later time accepts no duplicate. `cutover` now prints that late expiry before the replay, if a payment since the backup is earlier than an imported ID (`RestoreSimulationTest.repeatedImportThatProlongsAWindowNeedsAnAcceptance`). Recording each import's input offsets in the control topic would make it exact while that topic survives. That was not built, so `repeatedImportProlongsNoWindow` remains a known bug.

@@ -91,8 +91,10 @@ final class LaterErasures {
             isAtBackup &= isComparable && distance == 0;
             isOfInput &= topicId.equals(input.id().toString());
         }
-        if (isOfInput) {
-            addCopy(id, task, tombstone, positions);
+        if (isOfExportedTopic && precedesAddedPartition(task, taskCount, positions)) {
+            return;
+        }
+        if (isOfInput) { addCopy(id, task, tombstone, positions);
         } else if (isAtBackup || (isOfExportedTopic && startsNewInput)) {
             // The merchant can belong to any task.
             IntStream.range(0, phases.commits().size())
@@ -100,6 +102,17 @@ final class LaterErasures {
         } else if (isOfExportedTopic || tombstone.streamTimeMs() >= getMinStreamTimeMs()) {
             unrepeatedIds.add(id);
         }
+    }
+
+    /** Returns whether the backup reflects records of a partition of {@code task} that was added after the erasure. */
+    private boolean precedesAddedPartition(int task, int taskCount, SortedMap<String, Erasure.Position> positions) {
+        Set<Integer> partitions = positions.keySet().stream()
+                .map(name -> InputNames.parseName(name, task).partition())
+                .collect(Collectors.toSet());
+        return exported.values().stream()
+                .anyMatch(source -> source.partition() % taskCount == task
+                        && source.nextOffset() > 0
+                        && !partitions.contains(source.partition()));
     }
 
     private long getMinStreamTimeMs() {

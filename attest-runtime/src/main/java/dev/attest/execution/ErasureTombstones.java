@@ -2,6 +2,9 @@ package dev.attest.execution;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import dev.attest.program.Erasure;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StateReader;
@@ -14,6 +17,9 @@ public final class ErasureTombstones {
     private static final RecordCodec<Erasure> CODEC = new RecordCodec<>(Erasure.class);
 
     private final KeyValueBuffer entries;
+
+ /** Null until the next lookup. */
+ private @Nullable Set<String> formerApplicationIds;
 
     ErasureTombstones(KeyValueBuffer entries) {
         this.entries = entries;
@@ -33,13 +39,25 @@ public final class ErasureTombstones {
         return entries.get(encodeKey(erasure)) != null;
     }
 
-    boolean hasSubject(String subjectHash) {
+    /** Also finds a tombstone that a cut-over has copied from another application than {@code applicationId}. */
+    boolean hasSubject(String applicationId, byte[] subject) {
+        if (formerApplicationIds == null) {
+            formerApplicationIds = entries.scan(new byte[0], null, Integer.MAX_VALUE, Integer.MAX_VALUE).stream()
+                    .flatMap(entry -> CODEC.decode(entry.getValue()).applicationId().stream())
+                    .collect(Collectors.toSet());
+        }
+        return hasHash(Erasure.hashSubject(applicationId, subject))
+                || formerApplicationIds.stream().anyMatch(id -> hasHash(Erasure.hashSubject(id, subject)));
+    }
+
+    private boolean hasHash(String subjectHash) {
         byte[] prefix = subjectHash.getBytes(UTF_8);
         return !entries.scan(prefix, Scans.getPrefixEnd(prefix), 1, 0).isEmpty();
     }
 
     void addTombstone(Erasure tombstone) {
         entries.put(encodeKey(tombstone), CODEC.encode(tombstone));
+ formerApplicationIds = tombstone.applicationId().isPresent() ? null : formerApplicationIds;
     }
 
     private static byte[] encodeKey(Erasure erasure) {

@@ -212,7 +212,7 @@ final class TaskScope implements TaskContext {
     @Override
     public boolean isErased(byte[] subject) {
         getAccess().checkAccess();
-        return tombstones != null && tombstones.hasSubject(Erasure.hashSubject(applicationId, subject));
+        return tombstones != null && tombstones.hasSubject(applicationId, subject);
     }
 
     boolean hasTombstone(Erasure erasure) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.backup.ErasureSteps;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
@@ -229,6 +230,18 @@ class FailoverErasureTest extends RegionTestBase {
                         .losses())
                 .singleElement()
                 .satisfies(loss -> assertThat(loss.description()).contains("have preceded an erasure"));
+    }
+
+    @Test
+    @KnownBug("the total of the late payment")
+    void latePaymentSurvivesATombstoneWithoutTails() throws IOException {
+        eraseBetweenLatePayments();
+        run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
+        removeTails();
+
+        restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks).getPlan().computeHash());
+
+        assertThat(readNextResult("EUR")).as("the total of the late payment").contains("\"total_minor\":2,");
     }
 
     private void removeTails() throws IOException {

@@ -193,6 +193,23 @@ class RestoreSimulationTest {
     /** The import has followed the payment, but a history in which it has preceded it has the same files and results. */
     @Test
     void repeatedImportThatProlongsAWindowNeedsAnAcceptance() {
+        Job next = repeatImportOfALaterId();
+
+        assertRefusal(() -> cutOver(next, null), "late expiry", "--late-expiry");
+    }
+
+    @Test
+    @KnownBug("the reuse of an expired ID")
+    void repeatedImportProlongsNoWindow() {
+        cutOver(repeatImportOfALaterId(), null, Risk.LATE_EXPIRY);
+
+        sendPayment("reused", 10, START_MS + 9 * PERIOD_MS);
+        assertThat(fixture.readResults("output", 3).get(2))
+                .as("the reuse of an expired ID")
+                .contains("accepted");
+    }
+
+    private Job repeatImportOfALaterId() {
         exportFirstPayment();
         sendPayment("reused", 10, START_MS + PERIOD_MS);
         assertThat(fixture.readResults("output", 2)).hasSize(2);
@@ -201,13 +218,8 @@ class RestoreSimulationTest {
         old.killWorker();
         Job next = restoreBackup("new", "output");
         next.importFiles(ids);
-
-        assertRefusal(() -> cutOver(next, null), "late expiry", "--late-expiry");
-        cutOver(next, null, Risk.LATE_EXPIRY);
-
-        sendPayment("reused", 10, START_MS + 9 * PERIOD_MS);
-        assertThat(fixture.readResults("output", 3).get(2)).contains("duplicate");
-    }
+ return next;
+}
 
     @Test
     @KnownBug("halts after a foreign result")
@@ -423,6 +435,41 @@ class RestoreSimulationTest {
                 .last()
                 .asString()
                 .contains("\"total_minor\":1,");
+    }
+
+    @Test
+    void repeatedImportOfTheBackupDoesNotUndoAnInheritedErasure() {
+        exportFirstPayment();
+        old.eraseMerchant("m");
+        old.killWorker();
+        Job next = restoreBackup("new", "output");
+        cutOver(next, null);
+
+        next.importBackup(backup);
+        sendPayment("next", 1, START_MS);
+
+        assertThat(fixture.readResults("output", 2).get(1)).contains("\"total_minor\":1,");
+    }
+
+    /** The erasure has the backup's offset in the task's own partition. The second one makes the command consider it. */
+    @Test
+    void erasureBeforeAGrowthAndTheBackupIsNotRepeated() {
+        old = fixture.new Job("old", "input", "output", 1, false);
+        sendPayment("first", 100, START_MS);
+        fixture.cluster.append(MigrationFixture.createPayment(new TopicPartition("input", 0), "other", "p", 1, START_MS));
+        old.eraseMerchant("m");
+        fixture.cluster.addPartition("input");
+        fixture.scheduler.runFor(2_000);
+        fixture.cluster.append(MigrationFixture.createPayment(new TopicPartition("input", 1), "m", "second", 10, START_MS));
+        assertThat(fixture.readResults("output", 3)).hasSize(3);
+        backup = old.exportState();
+        old.eraseMerchant("other");
+        old.killWorker();
+
+        cutOver(restoreBackup("new", "output"), null);
+        sendPayment("next", 1, START_MS);
+
+        assertThat(fixture.readResults("output", 4).get(3)).contains("\"total_minor\":11,");
     }
 
     @Test
