@@ -14,7 +14,7 @@ It was a documented limit. The new application got the erased totals from the ex
 
 The export states each task's number of tombstones. Without it, an erasure just before the export has the same position as one just after. Repeating the former is harmless, but an import into a running application, which cannot repeat it, would have been refused without a reason.
 
-**Printed instead:** a copy of the input, an erasure that the replay has already passed, and feature level 4, whose workers would hash with the wrong ID. If the old control topic is lost, the plan says that the old application's imports are unknown, and its erasures are unknown too.
+**Printed instead:** a copy of the input, an erasure that the replay has already passed, and feature level 4, whose workers would hash with the wrong ID. So is an erasure that the old control topic has lost, if the old commits or consumer group [count it](erasure-without-a-store.md). We first assumed that the plan then reports unknown imports anyway; a model tester showed that it does not (`erasureThatTheOldControlTopicHasLostNeedsAnAcceptance`). If the changelog and the group are lost too, or 0.4.0 has erased, nothing counts it.
 
 **A table's reload** was listed beside this, but only deletes rows, and a first load does not restart after an erasure.
 

@@ -4,11 +4,15 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.execution.HandoverState;
 import dev.attest.log.InputNames;
+import dev.attest.log.Log;
+import dev.attest.payments.Payments;
 import dev.attest.program.Erasure;
+import dev.attest.program.ErasureCount;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.task.InheritedErasureCount;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +24,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +35,12 @@ final class LaterErasures {
     private final ApplicationTasks tasks;
     private final TaskPhases phases;
     private final TopicView input;
+    private final Applications applications;
+    private final Optional<String> exportedId;
+
+    /** The exported application and its successors. */
+    private final Set<String> ids = new LinkedHashSet<>();
+
     private final ControlView control;
     private final Map<Integer, RestoreState.SourceTask> exported;
     private final List<ControlRecord.CommittedErasure> copies = new ArrayList<>();
@@ -44,9 +55,10 @@ final class LaterErasures {
         input = phases.input();
         exported = restore.listTasks().stream()
                 .collect(Collectors.toMap(RestoreState.SourceTask::partition, task -> task));
-        Applications applications = tasks.observeApplications();
+        applications = tasks.observeApplications();
+        exportedId = restore.findApplicationId();
         control = applications.getMetadata(tasks.getApplicationId()).control();
-        Set<String> ids = new LinkedHashSet<>();
+
         restore.findApplicationId().ifPresent(id -> {
             ids.add(id);
             ids.addAll(applications.listSuccessors(id));
@@ -68,6 +80,41 @@ final class LaterErasures {
                 }
             });
         }
+    }
+
+    /** Returns whether the commits or the consumer group of {@code id} count a tombstone that its control topic has lost. Blocks. */
+    private boolean hasUnlistedErasure(String id) {
+        Cluster cluster = tasks.getCluster();
+        int taskCount = cluster.findTopic(Payments.IMPORTS.resolveName(id))
+                .map(TopicView::partitionCount)
+                .orElse(0);
+        if (taskCount == 0) {
+            return false;
+        }
+        Map<Integer, Long> counts = new HashMap<>();
+        List<InputProgress> commits = applications.getProgress(id);
+        IntStream.range(0, commits.size()).forEach(task -> counts.put(task, ErasureCount.getCount(commits.get(task))));
+        List<TopicPartition> published =
+                List.copyOf(cluster.fetchGroupOffsets(id).keySet());
+        if (!published.isEmpty()) {
+            try (Log log = cluster.openLog(id)) {
+                cluster.getScheduling()
+                        .waitForResult("the offsets of consumer group " + id, log.fetchPublishedOffsets(published))
+                        .forEach((partition, offset) -> counts.merge(
+                                partition.partition() % taskCount, ErasureCount.parseMetadata(offset), Math::max));
+            }
+        }
+        return counts.entrySet().stream().anyMatch(count -> {
+            RestoreState.SourceTask source = exportedId.equals(Optional.of(id)) ? exported.get(count.getKey()) : null;
+            int listedCount = applications
+                    .findMetadata(id)
+                    .map(metadata -> metadata.control()
+                            .getErasures()
+                            .getTombstones(count.getKey())
+                            .size())
+                    .orElse(0);
+            return count.getValue() > Math.max(listedCount, source == null ? 0 : source.erasureCount());
+        });
     }
 
     private void addTombstone(String id, int task, int taskCount, Erasure tombstone, boolean startsNewInput) {
@@ -94,7 +141,8 @@ final class LaterErasures {
         if (isOfExportedTopic && precedesAddedPartition(task, taskCount, positions)) {
             return;
         }
-        if (isOfInput) { addCopy(id, task, tombstone, positions);
+        if (isOfInput) {
+            addCopy(id, task, tombstone, positions);
         } else if (isAtBackup || (isOfExportedTopic && startsNewInput)) {
             // The merchant can belong to any task.
             IntStream.range(0, phases.commits().size())
@@ -152,15 +200,16 @@ final class LaterErasures {
                 || handover.endOffset() > Math.max(handover.startOffset(), position == null ? 0 : position.offset());
     }
 
-    /** Describes the erasures that {@link #copyTombstones} omits. */
+    /** Describes the erasures that {@link #copyTombstones} omits. Blocks. */
     Optional<String> describeUnrepeated() {
+        ids.stream().filter(this::hasUnlistedErasure).forEach(unrepeatedIds::add);
         return Optional.of(unrepeatedIds)
-                .filter(ids -> !ids.isEmpty())
+                .filter(names -> !names.isEmpty())
                 .map(
-                        ids -> "Application " + String.join(" and ", ids)
+                        names -> "Application " + String.join(" and ", names)
                                 + " can have erased a merchant after the backup, whose total would return. Export again. Or restore this"
                                 + " backup into a new application at feature level 5 that waits with --await-cutover, and erase nothing"
-                                + " until its cut-over ends. On a copy of the input, only 'attest erase' after the cut-over repeats it");
+                                + " until its cut-over ends. On a copy of the input, or if its control topic was lost, only 'attest erase' after the cut-over repeats it");
     }
 
     /** Returns once each task knows the tombstones, also those of an interrupted command. */

@@ -2,15 +2,15 @@ package dev.attest.execution;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import dev.attest.program.Erasure;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.io.RecordCodec;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link StoreDefinition#ERASURES} of one task. A key is the subject's hash and the erasure's ID, and its value the {@link Erasure}. */
 public final class ErasureTombstones {
@@ -18,8 +18,8 @@ public final class ErasureTombstones {
 
     private final KeyValueBuffer entries;
 
- /** Null until the next lookup. */
- private @Nullable Set<String> formerApplicationIds;
+    /** Null until the next lookup. */
+    private @Nullable Set<String> formerApplicationIds;
 
     ErasureTombstones(KeyValueBuffer entries) {
         this.entries = entries;
@@ -57,7 +57,7 @@ public final class ErasureTombstones {
 
     void addTombstone(Erasure tombstone) {
         entries.put(encodeKey(tombstone), CODEC.encode(tombstone));
- formerApplicationIds = tombstone.applicationId().isPresent() ? null : formerApplicationIds;
+        formerApplicationIds = tombstone.applicationId().isPresent() ? null : formerApplicationIds;
     }
 
     private static byte[] encodeKey(Erasure erasure) {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.backup.ErasureSteps;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.faults.KnownBug;
 import dev.attest.objectstore.ObjectContent;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.AcceptanceRequiredException;
@@ -239,7 +239,9 @@ class FailoverErasureTest extends RegionTestBase {
         run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
         removeTails();
 
-        restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks).getPlan().computeHash());
+        restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan()
+                .computeHash());
 
         assertThat(readNextResult("EUR")).as("the total of the late payment").contains("\"total_minor\":2,");
     }

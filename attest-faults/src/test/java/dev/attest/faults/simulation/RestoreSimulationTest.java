@@ -218,8 +218,8 @@ class RestoreSimulationTest {
         old.killWorker();
         Job next = restoreBackup("new", "output");
         next.importFiles(ids);
- return next;
-}
+        return next;
+    }
 
     @Test
     @KnownBug("halts after a foreign result")
@@ -456,11 +456,13 @@ class RestoreSimulationTest {
     void erasureBeforeAGrowthAndTheBackupIsNotRepeated() {
         old = fixture.new Job("old", "input", "output", 1, false);
         sendPayment("first", 100, START_MS);
-        fixture.cluster.append(MigrationFixture.createPayment(new TopicPartition("input", 0), "other", "p", 1, START_MS));
+        fixture.cluster.append(
+                MigrationFixture.createPayment(new TopicPartition("input", 0), "other", "p", 1, START_MS));
         old.eraseMerchant("m");
         fixture.cluster.addPartition("input");
         fixture.scheduler.runFor(2_000);
-        fixture.cluster.append(MigrationFixture.createPayment(new TopicPartition("input", 1), "m", "second", 10, START_MS));
+        fixture.cluster.append(
+                MigrationFixture.createPayment(new TopicPartition("input", 1), "m", "second", 10, START_MS));
         assertThat(fixture.readResults("output", 3)).hasSize(3);
         backup = old.exportState();
         old.eraseMerchant("other");
@@ -470,6 +472,22 @@ class RestoreSimulationTest {
         sendPayment("next", 1, START_MS);
 
         assertThat(fixture.readResults("output", 4).get(3)).contains("\"total_minor\":11,");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureThatTheOldControlTopicHasLostNeedsAnAcceptance(boolean losesChangelog) {
+        exportFirstPayment();
+        old.eraseMerchant("m");
+        fixture.scheduler.runFor(3_000);
+        old.killWorker();
+        fixture.cluster.createTopic("old-control", 1, 1 << 20);
+        if (losesChangelog) {
+            fixture.cluster.createTopic("old-changelog", 1, 1 << 20);
+        }
+        Job next = restoreBackup("new", "output");
+
+        assertRefusal(() -> cutOver(next, null), "erased a merchant after the backup", "--accept-missing-erasures");
     }
 
     @Test
