@@ -15,9 +15,6 @@
 
 ## Open, without an attempt
 
-`AddedStepsTest` has two further finds of that tester.
-
-- A task that has never had a handler cannot tell an added store from one of 0.4.0, so the [switch of delays](switch-of-delays.md) begins at the task's highest time. Older history then passes without the delay. Taking an unused store for an added one would let tasks differ at an upgrade.
-- Tables are held behind a merged source only if that shares no store with a stage. Otherwise a table runs ahead, and the version without stages takes its time.
+Tables are held behind a merged source only if that shares no store with a stage. Otherwise a table runs ahead, and after a rollback the version without stages takes its time (`AddedStepsTest`).
 
 The tester also saw that a late record of a left join gives an unmatched result, which is late for the next window. Like its record, it is counted as late, and the reference now says so.

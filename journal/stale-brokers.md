@@ -33,4 +33,4 @@
 
 Of its first 2,100 runs, 19 failed. Eleven were [a hidden partition](stale-partition-count.md). Three halted with "lost commits" in a shared output, because a deposed leader's end had gone into an audit's checkpoint; an audit now ends only if that end is above the results that it has read. Five reported a silent stall, because the model kept a cursor at the deposed leader for the whole view. The real reader looks again after 5 s, and now the model does too. It remains harsher than the real client, which sends no lookup to a leader whose successor it has had confirmed.
 
-The real reader's 5 s grow with the topics, to 20 s for 2,048 partitions, unless the broker list shows the change first. No stall is reported meanwhile.
+A model reviewer noted that 5 s is the real reader's best case: it can be twice as long, and is 20 s for 2,048 partitions, unless the broker list shows the change first. No stall is reported meanwhile, so those five failures are an open bug (`MissingEvidenceTest.inputBehindADeposedLeaderDoesNotWaitSilently`).

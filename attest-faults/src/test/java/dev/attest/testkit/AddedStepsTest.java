@@ -66,7 +66,6 @@ class AddedStepsTest {
     }
 
     @Test
-    @KnownBug("the sum of the added windows")
     void addedRollUpCountsAHistoryBehindTheTaskTime() {
         assertThat(sumHistory(/* isAddedLater= */ true))
                 .as("the sum of the added windows")

@@ -197,6 +197,26 @@ class MissingEvidenceTest {
                 .isSorted();
     }
 
+    /** The delay is that of a reader of 2,048 partitions. */
+    @Test
+    @KnownBug("a result or a reported stall")
+    void inputBehindADeposedLeaderDoesNotWaitSilently() {
+        restartWorker(defineForwarding());
+        cluster.setStaleBroker(new StaleBroker(
+                        cluster,
+                        new TopicPartition(INPUT.name(), 0)::equals,
+                        /* coordinatesGroup= */ false,
+                        /* probability= */ 1)
+                .withIdleCheckDelayMs(20_480));
+        appendRecord(INPUT, 0, "key", 0);
+        scheduler.runFor(10_000);
+
+        assertThat(!readResults().isEmpty()
+                        || worker.getStatus().report().copies().stream().anyMatch(copy -> copy.stall() != null))
+                .as("a result or a reported stall")
+                .isTrue();
+    }
+
     @Test
     void futureTimestampsStillWaitAfterASlowWorkerTakesOver() {
         cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 240 * MINUTE_MS);

@@ -36,15 +36,14 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
         }
     }
 
-    /** Returns whether an input's next record is over {@link #MAX_GAP_MS} ahead of stream time, or of the first timestamp if the task has a {@code clock-lead}. A backlog is no gap. */
+    /** Returns whether an input's next record is over {@link #MAX_GAP_MS} ahead of stream time, or of the slowest clock plus the task's {@code clock-lead}. A backlog is no gap. */
     private boolean hasInputGap(int partition) {
         CommitPoint lastCommit = history.getLastCommit(partition);
         if (lastCommit == null) {
             return false;
         }
         InputProgress progress = lastCommit.header().progress();
-        String lead = progress.attributes().get("clock-lead");
-        long limitMs = (lead == null ? progress.streamTimeMs() : Long.parseLong(lead.split(";", -1)[0])) + MAX_GAP_MS;
+        long limitMs = Math.min(progress.streamTimeMs(), computeLeadingClockMs(progress)) + MAX_GAP_MS;
         return producer.getLastEventTimeMs() > limitMs
                 && history.listInputPartitions(partition).stream()
                         .flatMap(input -> environment
@@ -54,5 +53,15 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
                                 .stream()
                                 .limit(1))
                         .anyMatch(record -> record.timestamp() > limitMs);
+    }
+
+    /** Returns {@link Long#MAX_VALUE} without a lead. A worker can remember the slowest clock after that has gone. */
+    private long computeLeadingClockMs(InputProgress progress) {
+        String value = progress.attributes().get("clock-lead");
+        return value == null
+                ? Long.MAX_VALUE
+                : environment.scheduler().getEpochMs()
+                        + SkewedClock.MIN_EPOCH_OFFSET_MS
+                        + Long.parseLong(value.split(";", -1)[1]);
     }
 }

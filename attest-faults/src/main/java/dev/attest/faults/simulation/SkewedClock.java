@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import dev.attest.runtime.Clock;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 
 /** One process's clock: it has its own origin and rate, and can jump. Its monotonic time only jumps forward. */
@@ -11,6 +12,9 @@ final class SkewedClock implements Clock {
 
     /** By the slow clock, every timestamp of a workload is too far ahead; by the fast one, none is. */
     private static final List<Integer> EPOCH_OFFSETS_DAYS = List.of(0, 0, -60, 400);
+
+    static final long MIN_EPOCH_OFFSET_MS =
+            Duration.ofDays(Collections.min(EPOCH_OFFSETS_DAYS)).toMillis();
 
     private final Scheduler scheduler;
     private long ratePercent;

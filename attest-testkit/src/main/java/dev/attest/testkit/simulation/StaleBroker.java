@@ -20,12 +20,11 @@ public final class StaleBroker {
     /** What a deposed leader reports. */
     record Leader(OffsetRange offsets, long stableOffset) {}
 
-    private static final long IDLE_CHECK_DELAY_MS = 5_000;
-
     private final Scheduler scheduler;
     private final long startMs;
     private final double probability;
     private boolean isAlone = true;
+    private long idleCheckDelayMs = 5_000;
     private final LogDescription description;
     private final Map<TopicPartition, Leader> leaders = new HashMap<>();
     private final @Nullable Map<TopicPartition, PublishedOffset> groupOffsets;
@@ -60,6 +59,12 @@ public final class StaleBroker {
         return this;
     }
 
+    /** The default is the real reader's shortest delay. That can be twice as long, and grows by 10 ms for each partition beyond 500. */
+    public StaleBroker withIdleCheckDelayMs(long delayMs) {
+        idleCheckDelayMs = delayMs;
+        return this;
+    }
+
     boolean isAlone() {
         return isAlone;
     }
@@ -81,10 +86,10 @@ public final class StaleBroker {
         return drawAnswer(leaders.get(partition));
     }
 
-    /** A reader looks the leader of an idle cursor up again after {@link #IDLE_CHECK_DELAY_MS}. */
+    /** A reader looks the leader of an idle cursor up again after {@link #idleCheckDelayMs}. */
     @Nullable
     Leader findFetchLeader(TopicPartition partition) {
-        return scheduler.getMonotonicMs() - startMs < IDLE_CHECK_DELAY_MS ? findLeader(partition) : null;
+        return scheduler.getMonotonicMs() - startMs < idleCheckDelayMs ? findLeader(partition) : null;
     }
 
     @Nullable
