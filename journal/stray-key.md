@@ -15,7 +15,9 @@
 | The producers disagree among a task's first keys: 40 with 2 tasks, 4 with 1,024 | One custom partitioner. A task sees only its own keys, and both histories contradict every hash. The [candidate set](unlearned-partitioner.md) would halt both |
 | A key-value store, timers or windows of the processor API, in a job with a stage | A partial aggregate before the stage, or a read of a global table. Both rightly have a key in every task. The DSL says which of its stores are such |
 
-`checkPartitioning` decides both, because the job then states its partitioner and its store.
+A model tester found two more gaps, for which no fix was tried. A filtered record that contradicts the hash ends the check for good. In a job with a stage, stream joins and sliding windows are not checked, because their described stores have composite keys.
+
+`checkPartitioning` decides all of these, because the job then states its partitioner and its store.
 
 **Tests.** `SourcePartitionsTest`: the halt with two hashes, the way on, and a job whose state has other keys. `#keyThatProducersPutInTwoPartitionsGetsNoSecondState` is the first open case.
 

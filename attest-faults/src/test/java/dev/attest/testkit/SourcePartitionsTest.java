@@ -12,6 +12,7 @@ import dev.attest.api.Partitioner;
 import dev.attest.api.Topic;
 import dev.attest.control.ControlRecord;
 import dev.attest.dsl.KStream;
+import dev.attest.dsl.SlidingWindows;
 import dev.attest.dsl.StreamsBuilder;
 import dev.attest.dsl.TimeWindows;
 import dev.attest.faults.KnownBug;
@@ -201,6 +202,33 @@ class SourcePartitionsTest {
         job.sendRecord(INPUT, 1 - Partitioner.MURMUR2.selectPartition("pinned".getBytes(UTF_8), 2), "pinned", "", 1);
 
         assertThat(job.readValues(OUTPUT)).hasSize(KEY_COUNT + 1);
+    }
+
+    @Test
+    @KnownBug("Expecting code to raise a throwable")
+    void strayKeyHaltsAtSlidingWindowsBeforeAStage() {
+        builder.stream(INPUT)
+                .windowedBy(SlidingWindows.ofTimeDifferenceAndGrace(ofMillis(10), ZERO))
+                .count("counts")
+                .toStream()
+                .repartition("stage")
+                .foreach((key, count) -> {});
+
+        assertThatThrownBy(sendStrayKey(builder.build(), Partitioner.MURMUR2)::processInput)
+                .hasMessageContaining("second state");
+    }
+
+    @Test
+    @KnownBug("Expecting code to raise a throwable")
+    void strayKeyHaltsAfterAFilteredOne() {
+        var unused = builder.stream(INPUT)
+                .filter((key, value) -> !key.equals("key-0"))
+                .count("counts");
+        TestDriver driver = sendStrayKey(builder.build(), Partitioner.MURMUR2);
+        int task = 1 - Partitioner.MURMUR2.selectPartition("key-0".getBytes(UTF_8), 2);
+        IntStream.range(1, 20).forEach(index -> driver.sendToPartition(INPUT, task, "key-" + index, "", 1));
+
+        assertThatThrownBy(driver::processInput).hasMessageContaining("second state");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.InputRecord;
 import dev.attest.api.Topic;
+import dev.attest.api.WindowSpec;
 import dev.attest.dsl.KStream;
 import dev.attest.dsl.StreamsBuilder;
 import dev.attest.dsl.TimeWindows;
@@ -12,6 +13,7 @@ import dev.attest.faults.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +56,22 @@ class TableJoinTimeTest {
         driver.send(ORDERS, "key", "", 15);
 
         assertOwnPrice(driver);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"key", "other"})
+    void rowWithAnEarlyTimestampHidesNoLaterUpdate(String earlyKey) {
+        TestDriver driver = startJoin(builder.stream(ORDERS));
+        driver.send(PRICES, earlyKey, "early", 4_000);
+        driver.send(PRICES, "key", "update", 30);
+        driver.processInput();
+        driver.send(ORDERS, "key", "", 15);
+        driver.send(ORDERS, "key", "", 25);
+        driver.send(ORDERS, "key", "", 35);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .extracting(InputRecord::getValue)
+                .containsExactly("own price", "later price", "update");
     }
 
     @Test
@@ -100,6 +118,36 @@ class TableJoinTimeTest {
         driver.send(ORDERS, "other", "", 30_000);
 
         assertThat(driver.readOutput(OUTPUT)).extracting(InputRecord::getValue).isEqualTo(expected);
+    }
+
+    @Test
+    @KnownBug("later price")
+    void windowThatOutlastsItsShortenedGracePeriodJoinsItsOwnRow() {
+        TestDriver driver = startJoin(addWindows(builder, 60_000));
+        driver.send(ORDERS, "key", "", 15);
+        driver.send(ORDERS, "other", "", 50_000);
+        driver.processInput();
+        StreamsBuilder next = new StreamsBuilder();
+        addWindows(next, 0)
+                .join("priced", next.table(PRICES), (order, price) -> price)
+                .to(OUTPUT);
+
+        driver.crashAndUpgrade(next.toApplicationBuilder()
+                .migrateWindows(defineWindows(60_000), defineWindows(0))
+                .build());
+
+        assertOwnPrice(driver);
+    }
+
+    private static KStream<String, String> addWindows(StreamsBuilder job, long graceMs) {
+        return job.stream(ORDERS)
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(1), ofMillis(graceMs)))
+                .reduce("windows", String::concat)
+                .toStream();
+    }
+
+    private static WindowSpec<String, String> defineWindows(long graceMs) {
+        return WindowSpec.tumbling("windows", Serdes.String(), Serdes.String(), ofMillis(1), ofMillis(graceMs));
     }
 
     private TestDriver startJoin(KStream<String, String> orders) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the replaced rows of the stores that {@link dev.attest.api.ApplicationBuilder#retainRows} names, for calls that read them as of an
- * earlier time ({@code journal/row-of-a-timestamp.md}). A write has the highest time of its store's writes so far.
+ * earlier time ({@code journal/row-of-a-timestamp.md}). A write counts from its record's time on, also in place of earlier writes with later times.
  */
 final class RowHistory {
     static final StoreDefinition STORE = new StoreDefinition("#row-history", StoreDefinition.Kind.KEY_VALUE, 0);
@@ -104,15 +104,20 @@ final class RowHistory {
         }
 
         private void addVersion(byte[] key, byte @Nullable [] replaced) {
-            long timeMs = readWriteTimeMs();
-            if (scope.getTime().getRecordTimeMs() > timeMs) {
-                timeMs = scope.getTime().getRecordTimeMs();
+            long maxTimeMs = readWriteTimeMs();
+            long timeMs = scope.getTime().getRecordTimeMs() < 0
+                    ? maxTimeMs
+                    : scope.getTime().getRecordTimeMs();
+            if (timeMs > maxTimeMs) {
                 scope.getEntries(STORE.name())
                         .put(
                                 writeTimeKey,
                                 ByteBuffer.allocate(Long.BYTES).putLong(timeMs).array());
             }
-            getVersions().addVersion(id, key, new RowVersions.Version(createKey(timeMs), replaced));
+            OrderKey endKey = createKey(timeMs);
+            RowVersions.Version later = timeMs < maxTimeMs ? getVersions().removeVersions(id, key, endKey) : null;
+            getVersions()
+                    .addVersion(id, key, new RowVersions.Version(endKey, later == null ? replaced : later.value()));
         }
     }
 

@@ -42,6 +42,16 @@ final class RowVersions {
         }
     }
 
+    /** Removes the row's versions that end after {@code callKey}, and returns the first, or null. Their index entries expire as usual. */
+    @Nullable
+    Version removeVersions(long tableId, byte[] key, OrderKey callKey) {
+        Version first = findVersion(tableId, key, callKey);
+        for (Version version = first; version != null; version = findVersion(tableId, key, version.endKey())) {
+            pendingEntries.delete(encodeVersionKey(tableId, key, version.endKey()));
+        }
+        return first;
+    }
+
     void replaceVersion(long tableId, byte[] key, Version version) {
         pendingEntries.put(encodeVersionKey(tableId, key, version.endKey()), encodeValue(version.value()));
     }

@@ -21,10 +21,15 @@ import java.util.stream.Stream;
  */
 public final class PipelineModel {
     private final Pipeline pipeline;
+
+    /** A row then counts from the time of its partition, instead of its own timestamp. */
+    private final boolean hasOrderedStages;
+
     private final List<Event> lateEvents = new ArrayList<>();
 
     private PipelineModel(Pipeline pipeline) {
         this.pipeline = pipeline;
+        hasOrderedStages = PipelineApplication.buildApplication(pipeline).hasOrderedStages();
     }
 
     /** Returns the outputs as {@link Pipeline#describeOutputs} does. */
@@ -127,7 +132,8 @@ public final class PipelineModel {
                 && event.callTimeMs() - event.timestampMs() <= EventTimeSpec.DEFAULT_MAX_DELAY.toMillis();
         long timeMs = hasHistory ? event.timestampMs() : event.callTimeMs();
         List<Event> rows = selectInputs(Pipeline.ROWS).stream()
-                .filter(row -> row.key().equals(key) && row.callTimeMs() <= timeMs)
+                .filter(row -> row.key().equals(key) && row.callTimeMs() < event.callTimeMs())
+                .filter(row -> (hasOrderedStages ? row.callTimeMs() : row.timestampMs()) <= timeMs)
                 .toList();
         Long row = null;
         if (!rows.isEmpty()) {
