@@ -42,12 +42,16 @@ Each file is one design decision or one bug: the problem, the options with their
 - [The dead letter of an undecoded record lacked its header](dead-letter-of-an-undecoded-record.md)
 - [Each task kept its last record](last-record-on-the-heap.md)
 - [The lookback took timestamps in seconds for expired](lookback-invalid-timestamps.md)
-- [Four limits of time and absence that remain](remaining-time-limits.md)
+- [Limits of time and absence that remain](remaining-time-limits.md)
 - [One record's timestamp for `restorePair` stopped every worker](restored-pair-timestamp.md)
 - [A retry on a slow disk never ended](retry-waits-again.md)
 - [A start time matched a transaction marker](start-at-transaction-marker.md)
 - [Three kinds of valid payment were rejected](unusual-json.md)
 - [Wrapped keys made separate merchants without a report](wrapped-keys.md)
+- [A fast first timestamp ended the comparison with the workers' clock](fast-first-timestamp.md)
+- [The lookback took a retry for the first payment](lookback-extension.md)
+- [A short outage dead-letters valid records: an attempt that was withdrawn](shared-retry-timeout.md)
+- [A second producer gave keys a second state, without a halt](stray-key.md)
 
 </details>
 
@@ -134,6 +138,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Full batches grew beyond the limit at the broker](recompressed-batches.md)
 - [Brokers that had lost their controller were believed](stale-brokers.md)
 - [zstd input of level 20 to 22 halted a task without a temporary directory](zstd-window-without-native-code.md)
+- [A stale broker hid an added partition](stale-partition-count.md)
 
 </details>
 - [One slow or dead broker](slow-broker.md)
@@ -201,6 +206,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [The maximum of a timeout stopped all processing](maximum-durations.md)
 - [A slow worker kept its tasks unless a probe showed why](slow-workers-without-a-cause.md)
 - [Three stalls without a fix](stalls-that-stay.md)
+- [Every worker of a first start looked up every partition](first-start-lookups.md)
+- [The status showed committing workers as down](status-without-heartbeats.md)
 
 </details>
 - [The stall of a kill and of the return, at 40,000 events/s a core](stall-at-full-rate.md)
@@ -221,6 +228,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Two coordinators decide one transaction in opposite ways](torn-transaction.md)
 - [Brokers that skip transaction markers](skipped-markers.md)
 - [A first start that repeats results](second-application.md)
+- [One check before a halt is cleared](final-check.md)
 
 <details><summary>Further entries</summary>
 
@@ -270,6 +278,9 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A tear before the first audit checkpoint](tear-before-first-checkpoint.md)
 - [A truncated changelog explained every result](truncated-output-indexes.md)
 - [The upgrade moved the keys of a merged stream](upgrade-moves-merged-keys.md)
+- [A producer that the ACLs hide counted as another application's](hidden-transactional-ids.md)
+- [A commit without results hid lost ones at feature level 3](level-3-audit.md)
+- [A checkpoint recorded a deposed leader's end](stale-audit-anchor.md)
 
 </details>
 - [Three false halts of the search in shared outputs](false-halts-of-the-shared-search.md)
@@ -331,6 +342,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A reseed accepted another task count](reseed-task-count.md)
 - [A restore shortened the window](shortened-window.md)
 - [`verify` passed a task whose added partition had lost records](unread-added-partitions.md)
+- [A changelog without snapshots dropped out of an application's history](recovered-lineage.md)
+- [The plan for a differing replay named one of a task's partitions](replay-loss-of-a-grown-input.md)
 
 </details>
 - [A replay with another amount passed as exact](replay-with-another-amount.md)
@@ -442,6 +455,12 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A move to a new input lost one expired payment](move-past-one-expired-payment.md)
 - [Going back to a replaced application undid its successor's erasure](resume-after-reset.md)
 - [The check of a former input ended silently](retired-input-check-ended.md)
+- [A cut-over from an earlier export undid an erasure](erasure-after-an-export.md)
+- [A move took an expired payment for a transaction marker](expired-payment-before-an-export.md)
+- [An import of totals halted a task on a slow disk](import-of-totals-on-a-slow-disk.md)
+- [The rule for `in_total` lost an opening balance](in-total-after-a-duplicate.md)
+- [An import's refusal kept an erased merchant's name and total](refusal-named-erased-merchant.md)
+- [A lost opening balance still counted twice](several-lost-balances.md)
 
 </details>
 - [The import of a backup failed on a long property](long-task-property-of-a-backup.md)
@@ -499,6 +518,16 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A table on a topic that was already an input stayed empty](table-read-differently.md)
 - [Payments without a timestamp got two results in a failover](untimed-payments-on-a-mirror.md)
 - [A restore applied the erasure of a withdrawn takeover](withdrawn-erasure.md)
+- [An erasure let an open transaction delay every input](erasure-behind-an-open-transaction.md)
+- [An erasure of the region in between deleted later payments](erasure-between-failovers.md)
+- [An erasure in the waiting region deleted later payments](erasure-in-a-waiting-region.md)
+- [An erasure deleted a late payment in another topic](erasure-tails.md)
+- [A recovery without a snapshot store undid an erasure silently](erasure-without-a-store.md)
+- [A failover was refused after the rollback of an input](failover-after-rollback.md)
+- [A failover after a longer window accepted a duplicate](longer-window-after-a-snapshot.md)
+- [Preflight passed workers that were refused](preflight-checks.md)
+- [A repeated failover paired results with the wrong records](repeated-failover-pairing.md)
+- [A failover read an added input before its start position](start-position-intent.md)
 
 </details>
 - [Tasks adopted their files late in a region failover](deferred-adoption.md)
@@ -513,6 +542,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [The DSL](dsl.md)
 - [A join used an earlier row after a compaction](compacted-rows.md)
 - [Handler delays: closing windows later without migrating them](handler-delays.md)
+- [Steps lost results when a new version changed their delays](switch-of-delays.md)
 
 <details><summary>Further entries</summary>
 
@@ -589,6 +619,16 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A rollback kept the time of a removed operator](rollback-stream-time.md)
 - [The maximum delay did not cover other producers of a stage](shared-stage-topic.md)
 - [A skipped session silenced its key](skipped-session.md)
+- [Another producer's delayed record in a stage went unnoticed](delayed-record-of-another-producer.md)
+- [A task's partitions made each other late behind an extractor](extracted-times-of-partitions.md)
+- [A task closed windows before it had found an added partition](lead-of-an-added-partition.md)
+- [A table join used a later row](row-of-a-timestamp.md)
+- [A stage moved the keys of a store that no input declared](stage-before-an-undeclared-store.md)
+- [Two accepted changes of a job gave wrong results](stage-formats-and-table-versions.md)
+- [A store that moved across a remaining stage lost or repeated records](store-across-a-remaining-stage.md)
+- [Swapping the sides of a join gave wrong pairs](swapped-join-sides.md)
+- [Two wrong results of library jobs that no evidence decides](undecidable-library-results.md)
+- [Unchanged windows began to combine at the upgrade](windows-combined-at-the-upgrade.md)
 
 </details>
 - [A table's reload deleted another processor's entries](reload-of-a-shared-store.md)
@@ -652,6 +692,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [An independent check of the promises](fault-tests.md)
 - [The promise check of 0.4.0](promise-check.md)
 - [Review of changed tests](changed-tests.md)
+- [A generator for an application's whole life](life-generator.md)
+- [A campaign of job versions](version-campaign.md)
 
 <details><summary>Further entries</summary>
 
@@ -669,6 +711,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Three false positives of the simulation](simulation-false-positives.md)
 - [Six mutations survived, and the epoch test ended early](surviving-mutations.md)
 - [Tests that failed now and then](flaky-tests.md)
+- [The tests on 8 cores](eight-cores.md)
 
 </details>
 - [A check of clients' records after the work on stalls](record-check-at-scale.md)
