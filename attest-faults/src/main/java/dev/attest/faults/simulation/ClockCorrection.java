@@ -58,10 +58,11 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
     /** Returns {@link Long#MAX_VALUE} without a lead. A worker can remember the slowest clock after that has gone. */
     private long computeLeadingClockMs(InputProgress progress) {
         String value = progress.attributes().get("clock-lead");
-        return value == null
-                ? Long.MAX_VALUE
-                : environment.scheduler().getEpochMs()
-                        + SkewedClock.MIN_EPOCH_OFFSET_MS
-                        + Long.parseLong(value.split(";", -1)[1]);
+        if (value == null) {
+            return Long.MAX_VALUE;
+        }
+        String[] fields = value.split(";", -1);
+        long slowestClockMs = environment.scheduler().getEpochMs() + SkewedClock.MIN_EPOCH_OFFSET_MS;
+        return Math.max(Long.parseLong(fields[0]), slowestClockMs + Long.parseLong(fields[1]));
     }
 }
