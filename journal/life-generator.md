@@ -56,6 +56,27 @@ Each has a way on that the generator takes, or is printed. All are counted.
 - `LifeLosses` lists the warnings that were never true in a run. Among them, an output counts as recreated after a failover and a lost control topic.
 - Waiting workers that first start after the mirror has begun are refused if its offsets equal the source's. They need `topics.shared.with` once. The generator starts them first.
 
+## Campaigns
+
+| Seeds | Failed | Afterwards |
+| --- | --- | --- |
+| 6,000 | 71 | Six causes in the product were fixed. The generator got more ways on, and losses under running workers |
+| 20,000 | 96 | One cause was fixed, and the model got the reasons for about 45 of these failures. No large campaign has followed that |
+
+So **no campaign of 20,000 seeds has passed**. The second one checked 5.3 million results. Printed losses excused 674,000 repeats of the library job, 3,600 records of removed inputs, 2,200 statuses and 1,500 totals. In 55 runs, a loss of a whole task excused a wrong result, mostly after two failovers. These failures are open:
+
+| Seeds | Outcome |
+| --- | --- |
+| 2 | An erasure is undone if `recover` has run before any worker named its store in the new control topic, because it then [records no predecessor](recovered-lineage.md). It is a known issue. Recording one in any case would change the recovery of every application without a store, which was not tried |
+| 3 | A retry inside the window is accepted, and no plan prints that. In the one that was traced, a region without snapshots had got a longer window, and was restored twice, the second time with the former window |
+| 4 | A library job lacks a result or has a wrong count after topics were lost under running workers; a payment has two results after two failovers of a grown input; one has none, which a plan has printed. No cause is known |
+| 14 | A second region without snapshots loses its changelog under running workers. `restore` is refused, and its advice does not help |
+| 3 | At feature level 4, a restore leaves the level at 2 and held, so later workers are refused until `upgrade release` |
+| 2 | At feature level 4, a second failover after a change of the job is refused without a way on |
+| About 20 | Other refusals, halts and needless losses, which were not traced |
+
+Only the first has a test.
+
 ## Wrong guesses
 
 - The first runs had a fault every millisecond, because the borrowed scenario had never used that setting. They started 1,100 workers in 14 seeds.

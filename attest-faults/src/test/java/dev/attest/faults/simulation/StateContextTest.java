@@ -767,6 +767,24 @@ class StateContextTest {
     }
 
     @Test
+    @KnownBug("the count after an erasure")
+    void failoverRepeatsAnErasureAfterARecoveryBeforeAnyWorkerHasJoined() {
+        first.runVersion();
+        takeLastSnapshot();
+        failWrites(key -> key.endsWith(".run") || key.endsWith(".manifest"));
+        first.loseBothTopics();
+        first.recover();
+        first.startWorker();
+        eraseKey(first);
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+
+        failOver(second);
+
+        assertThat(second.processRecord()).as("the count after an erasure").isEqualTo("[1]");
+    }
+
+    @Test
     void failoverFollowsAMigrationThatTheSecondRegionHasNotHad() {
         first.runVersion();
         first.runVersion(MIGRATED_STORE);
