@@ -7,3 +7,5 @@
 **What it does not check.** Records are in order, so it finds no result that needs disorder, such as that of [the join's changed kind](switch-of-delays.md). Producers use one partition for an account, and no hash. A version that removes a stage is deployed without faults. Refusals come from the workers' own comparison of definitions, but no refused worker starts.
 
 **Cost.** About 3 s of CPU time for each pair, nearly all of it the simulated workers' loops.
+
+**Results.** 1,500 pairs passed without the joins and roll-up topics, and 2,000 with them. Both runs preceded the last changes of the delays and of the oracle. The campaign has found no bug. A model reviewer found that its oracle ignored results with an unknown key, and lookups during the deployments of their step, which the former test had checked; it now checks both.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
@@ -229,6 +230,20 @@ class SourcePartitionsTest {
         IntStream.range(1, 20).forEach(index -> driver.sendToPartition(INPUT, task, "key-" + index, "", 1));
 
         assertThatThrownBy(driver::processInput).hasMessageContaining("second state");
+    }
+
+    @Test
+    @KnownBug("second state")
+    void newApplicationMeetsNoHaltAtAKeyThatItsPartitionerPins() {
+        var unused = builder.stream(INPUT).count("counts");
+        TestDriver driver = new TestDriver(builder.build(), 2);
+        for (int index = 0; index <= KEY_COUNT; index++) {
+            String key = "key-" + index;
+            int partition = Partitioner.MURMUR2.selectPartition(key.getBytes(UTF_8), 2);
+            driver.sendToPartition(INPUT, index == KEY_COUNT ? 1 - partition : partition, key, "", 1);
+        }
+
+        assertThatCode(driver::processInput).doesNotThrowAnyException();
     }
 
     @Test

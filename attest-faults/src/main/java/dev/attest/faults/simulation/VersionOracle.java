@@ -2,9 +2,11 @@ package dev.attest.faults.simulation;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -21,6 +23,7 @@ final class VersionOracle {
     private final Map<String, List<Long>> timestampsByAccount = new TreeMap<>();
     private final Map<String, Lifetime> lifetimes = new TreeMap<>();
     private final List<Result> results = new ArrayList<>();
+    private final Set<Result> lookups = new HashSet<>();
     private int eventCount;
     private int totalCount;
 
@@ -32,7 +35,12 @@ final class VersionOracle {
     /** The results of one key must be added in the order of the output. */
     void addResult(String text) {
         String[] fields = text.split(" ", -1);
-        results.add(new Result(fields[0], fields[1], Long.parseLong(fields[2]), fields[3]));
+        Result result = new Result(fields[0], fields[1], Long.parseLong(fields[2]), fields[3]);
+        results.add(result);
+        // These hold during the deployments that add and remove the step too.
+        if (result.step.equals("lookup") && !(result.value.equals("found") && lookups.add(result))) {
+            throw new AssertionError("the lookup lacks its row, or is repeated: " + text);
+        }
         totalCount += fields[0].equals("totals") ? 1 : 0;
     }
 
@@ -79,6 +87,9 @@ final class VersionOracle {
         timestampsByAccount.forEach((account, timestamps) -> timestampsByKey
                 .computeIfAbsent(lifetime.model.getKey(account), key -> new ArrayList<>())
                 .addAll(timestamps));
+        if (!timestampsByKey.keySet().containsAll(actualByKey.keySet())) {
+            throw new AssertionError(name + " has results for a key without input, among " + actualByKey.keySet());
+        }
         timestampsByKey.forEach((key, timestamps) -> compareResults(
                 name + " " + key,
                 lifetime.model.computeResults(timestamps).tailMap(startMs),
