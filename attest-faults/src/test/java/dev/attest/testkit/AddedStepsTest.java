@@ -1,6 +1,7 @@
 package dev.attest.testkit;
 
 import static java.time.Duration.ZERO;
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -91,7 +92,7 @@ class AddedStepsTest {
         job.deployVersion(defineJoin(true));
         job.stopWorker();
         job.sendRecord(INPUT, 0, "key", "", START_MS + 1_000);
-        job.sendRecord(ROWS, 0, "key", "new", START_MS + ofMinutes(120).toMillis());
+        job.sendRecord(ROWS, 0, "key", "new", START_MS + ofHours(2).toMillis());
         var backlog = job.cluster.getPartition(new TopicPartition(INPUT.name(), 0));
         backlog.beginOutage();
         job.startWorker();
