@@ -38,6 +38,15 @@ final class CheckpointPolicy implements AutoCloseable {
     /** A larger flush gains nothing, because the disk's bandwidth limits it and not its syncs. */
     private static final long MAX_GROWN_LIMIT_BYTES = 256L << 20;
 
+    /**
+     * Without free memory, an owner flushes each commit by itself. A standby joins this many in one flush, or it would
+     * never overtake its owner (journal/standby-without-memory.md).
+     */
+    private static final int STANDBY_BATCH_COMMIT_COUNT = 4;
+
+    /** Such flushes can together exceed the pool's limit by half, or by this if it is more. */
+    private static final long MIN_SLACK_BYTES = 1 << 20;
+
     private static final long UNSET = Long.MIN_VALUE;
 
     private final StoreOptions options;
@@ -120,7 +129,17 @@ final class CheckpointPolicy implements AutoCloseable {
     /** True only while a checkpoint is due or running, so that it always ends. */
     boolean isBackpressured(CopyRole role) {
         long limitBytes = role == CopyRole.STANDBY ? standbyLimitBytes : OWNER_LIMIT_FACTOR * options.memtableBytes();
-        return activeBytes >= limitBytes || account.getExcessBytes() > 0;
+        return activeBytes >= limitBytes
+                || (account.getExcessBytes() > 0 && !(role == CopyRole.STANDBY && isBatchIncomplete()));
+    }
+
+    /** Returns whether the next flush has too few commits, and the pool has slack for another. */
+    private boolean isBatchIncomplete() {
+        long slackBytes = Math.max(MIN_SLACK_BYTES, pool.getLimitBytes() / 2);
+        return commitCount > 0
+                && commitCount < STANDBY_BATCH_COMMIT_COUNT
+                && frozenBytes == 0
+                && pool.getUsedBytes() < pool.getLimitBytes() + slackBytes;
     }
 
     void recordFreeze() {

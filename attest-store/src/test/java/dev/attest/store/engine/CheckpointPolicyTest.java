@@ -99,6 +99,25 @@ class CheckpointPolicyTest {
         assertThat(policy.isBackpressured(CopyRole.STANDBY)).isTrue();
     }
 
+    @Test
+    void standbyWithoutFreeMemoryJoinsFourCommitsInAFlush() {
+        policies.forEach(policy -> policy.recordCommit(100, SHARE_BYTES + 1));
+        CheckpointPolicy policy = policies.get(0);
+        for (int commitCount = 2; commitCount <= 4; commitCount++) {
+            assertThat(policy.isBackpressured(CopyRole.STANDBY)).isFalse();
+            policy.recordCommit(100, commitCount * SHARE_BYTES);
+        }
+
+        assertThat(policy.isBackpressured(CopyRole.STANDBY)).isTrue();
+    }
+
+    @Test
+    void standbysStopAtHalfAboveTheLimitOfThePool() {
+        policies.forEach(policy -> policy.recordCommit(100, SHARE_BYTES * 3 / 2));
+
+        assertThat(policies).allMatch(policy -> policy.isBackpressured(CopyRole.STANDBY));
+    }
+
     private static void flushMemtable(CheckpointPolicy policy, long memtableBytes) {
         policy.recordCommit(100, memtableBytes);
         policy.recordFreeze();
