@@ -91,6 +91,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Wipes blocked the running tasks](wipe-blocks-running-tasks.md)
 - [A restart reset the count that triggers a changelog rewrite](retained-bytes-after-restart.md)
 - [Prefetches were limited for each task, but not for the worker](unbudgeted-prefetches.md)
+- [A standby without free memory did not overtake its owner](standby-without-memory.md)
 
 </details>
 - [A backlog of one merchant, against 0.3.0](hot-merchant.md)
@@ -712,6 +713,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Six mutations survived, and the epoch test ended early](surviving-mutations.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [The tests on 8 cores](eight-cores.md)
+- [Review of the tests that changed with the final check and the generators](review-of-changed-tests.md)
+- [Five model testers on the first fixes](testers-of-the-first-fixes.md)
 
 </details>
 - [A check of clients' records after the work on stalls](record-check-at-scale.md)

@@ -2,7 +2,9 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.KnownBug;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LifeSimulationTest {
@@ -33,5 +35,29 @@ class LifeSimulationTest {
                         "life: excused repeats",
                         "command: restore",
                         "crash with a running task");
+    }
+
+    @Test
+    @KnownBug("seeds with a wrong result")
+    void severalRecoveriesGiveNoWrongResult() {
+        assertThat(selectFailingSeeds(200693, 201264, 207400, 210676, 219180))
+                .as("seeds with a wrong result")
+                .isEmpty();
+    }
+
+    @Test
+    @KnownBug("seeds without a way on")
+    void severalRecoveriesLeaveAWayOn() {
+        assertThat(selectFailingSeeds(200064, 200973, 204402, 205929))
+                .as("seeds without a way on")
+                .isEmpty();
+    }
+
+    private static long[] selectFailingSeeds(long... seeds) {
+        return LongStream.of(seeds)
+                .filter(seed -> !Campaign.runCampaign("--life", "--first-seed=" + seed, "--seeds=1")
+                        .failures()
+                        .isEmpty())
+                .toArray();
     }
 }

@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.attest.config.ConfigurationException;
 import dev.attest.faults.KnownBug;
@@ -449,6 +450,23 @@ class RestoreSimulationTest {
         sendPayment("next", 1, START_MS);
 
         assertThat(fixture.readResults("output", 2).get(1)).contains("\"total_minor\":1,");
+    }
+
+    @Test
+    @KnownBug("the import of an erased merchant")
+    void erasureBeforeTheBackupStillRefusesImports() {
+        old = fixture.new Job("old", "input", "output", 1, false);
+        sendPayment("first", 100, START_MS);
+        assertThat(fixture.readResults("output", 1)).hasSize(1);
+        old.eraseMerchant("m");
+        backup = old.exportState();
+        old.killWorker();
+        Job next = restoreBackup("new", "output");
+        cutOver(next, null);
+
+        assertThat(catchThrowable(() -> importTotal(next)))
+                .as("the import of an erased merchant")
+                .isNotNull();
     }
 
     /** The erasure has the backup's offset in the task's own partition. The second one makes the command consider it. */
