@@ -52,8 +52,11 @@ All have the stricter oracle. A run has a needless acceptance if its results are
 | With it | Damage | 1,571 | 0 | 0 | 270 | 1 |
 | | Dense | 2,677 | 5 | 0 | 303 | 1 |
 | | Dense, snapshots | 989 | 1 | 0 | 118 | 1 |
+| 0898d20a | Damage | 6,351 | 3 | 1 | 1,096 | 5 |
+| | Dense | 3,156 | 6 | 4 | 402 | 4 |
+| | Snapshots | 2,364 | 1 | 1 | not recorded | not recorded |
 
-These are too few runs to show a lower rate.
+The last three rows show no lower rate of wrong results than before the check. Their seeds are not diagnosed. Results repeat or are missing in 26003438 (`--damage '.*'`), in 27001003, 27001354, 27002098 and 27002144 (with `--dense`), and in 28000969 (with `--snapshots`). Input waits in 26001368 and 27002153, a halt has no recovery in 27003004, and 26006220 timed out in the oracle.
 
 | Seed | Cause | Fix and test |
 | --- | --- | --- |

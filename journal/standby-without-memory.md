@@ -25,4 +25,4 @@ Four times the replay limit, and two commits, would have passed the test, but on
 
 **Tests.** `SimulationTest`, unchanged, and `CheckpointPolicyTest#standbyWithoutFreeMemoryJoinsFourCommitsInAFlush`.
 
-**Cost.** Memtables can exceed their quarter of the budget by half. Nothing was timed on real disks. A corrupt transfer still discards all its files, and still pauses the replay without a timeout.
+**Cost.** Memtables can exceed their quarter of the budget by half. Nothing was timed on real disks. Of 2,177 new seeds on 0898d20a, 7200618 still fails `PlacementSettles`, which is not traced. A corrupt transfer still discards all its files, and still pauses the replay without a timeout.

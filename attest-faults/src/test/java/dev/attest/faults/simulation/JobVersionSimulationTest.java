@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class JobVersionSimulationTest {
@@ -17,5 +18,13 @@ class JobVersionSimulationTest {
         assertThat(result.coverage().getCounts())
                 .containsEntry("pairs of versions", SEED_COUNT * JobVersionSimulation.PAIR_COUNT)
                 .containsKeys("version: deployment", "version: rollback", "refusals whose advice was followed");
+    }
+
+    @Test
+    @KnownBug("the lookup lacks its row")
+    void addedGlobalJoinFindsItsRowDuringTheDeployment() {
+        Campaign.Result result = Campaign.runCampaign("--versions", "--first-seed=20692", "--seeds=1");
+
+        assertThat(result.failures()).isEmpty();
     }
 }
