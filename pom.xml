@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.attest</groupId>
   <artifactId>attest-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.4.1</version>
   <packaging>pom</packaging>
   <name>attest</name>
   <description>An exactly-once stream processor on Apache Kafka with crash-verified local state.</description>

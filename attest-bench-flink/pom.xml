@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.attest</groupId>
     <artifactId>attest-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>attest-bench-flink</artifactId>
   <description>The payments job on Apache Flink, as a peer in the benchmarks.</description>

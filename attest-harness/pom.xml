@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.attest</groupId>
     <artifactId>attest-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>attest-harness</artifactId>
   <description>The local cluster, the load generator and the result checker. Shares no code with the processor.</description>

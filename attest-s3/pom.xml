@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.attest</groupId>
     <artifactId>attest-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>attest-s3</artifactId>
   <description>Keeps snapshots in S3. Only an application with an s3:// store needs it.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.attest</groupId>
     <artifactId>attest-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>attest-broker-latest</artifactId>

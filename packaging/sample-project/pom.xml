@@ -9,7 +9,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <attest.version>0.4.0</attest.version>
+    <attest.version>0.4.1</attest.version>
   </properties>
 
   <dependencies>

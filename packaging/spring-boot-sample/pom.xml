@@ -10,7 +10,7 @@
     <maven.compiler.source>17</maven.compiler.source>
     <maven.compiler.target>17</maven.compiler.target>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <attest.version>0.4.0</attest.version>
+    <attest.version>0.4.1</attest.version>
     <spring-boot.version>4.1.4</spring-boot.version>
   </properties>
 
