@@ -381,6 +381,33 @@ class VersionChangeTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"globalTable", "table", "tableWithSuccessor"})
+    void recordBehindStreamTimeFindsTheOlderRowOfAnAddedTable(String kind) {
+        Function<Boolean, ApplicationBuilder> versions = hasTable -> defineJob(job -> {
+            KStream<String, String> stream = job.stream(INPUT).repartition("stage");
+            var unused = stream.count("visits");
+            if (hasTable && kind.equals("globalTable")) {
+                stream.leftJoin("lookup", job.globalTable(ROWS), (key, value) -> key, (value, row) -> "row " + row)
+                        .to(OUTPUT);
+            } else if (hasTable) {
+                KTable<String, String> table = job.table(ROWS);
+                stream.leftJoin("lookup", table, (value, row) -> "row " + row).to(OUTPUT);
+                if (kind.equals("tableWithSuccessor")) {
+                    table.toStream().to(OTHER);
+                }
+            }
+        });
+        start(versions.apply(false));
+        driver.send(INPUT, "a", "", START_MS);
+        driver.processInput();
+
+        driver.crashAndUpgrade(versions.apply(true).build());
+        driver.send(ROWS, "a", "1", START_MS - HOUR_MS);
+        driver.send(INPUT, "a", "", START_MS - 1_000);
+        assertThat(readResults()).containsExactly("row 1");
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void addedGlobalTableHasItsRowsInATaskThatIsBehind(boolean isOrderedBefore) {
         Function<Boolean, ApplicationBuilder> versions = hasTable -> defineJob(job -> {

@@ -333,7 +333,11 @@ final class LogicalTimeOrder implements CallOrder {
         scope.resumeStep(caller.takeAnsweredWait());
         OrderKey visibleKey =
                 untimedSource == null ? key : createUntimedKey(untimedSource, untimedSource.getMaxTimestampMs());
-        scope.getTime().beginOrderedCall(visibleKey.getStreamTimeMs(), untimedSource != null);
+        scope.getTime()
+                .beginOrderedCall(
+                        visibleKey.getStreamTimeMs(),
+                        (untimedSource == null ? caller.getHead() : visibleKey).getStreamTimeMs(),
+                        untimedSource != null);
         uses.beginCall(caller, operator);
         sender.beginCall(operator, key, untimedSource);
     }

@@ -39,6 +39,9 @@ public final class TaskTime {
     /** The stream time of the current call in a job with ordered stages, whose operators each have their own. */
     private long orderedTimeMs = NONE;
 
+    /** The time of the current ordered call in its input. It is below {@link #orderedTimeMs} if a new version has added that input. */
+    private long inputTimeMs = NONE;
+
     /** A time that an earlier release has deferred. It applies from the next timed record on. */
     private final long pendingTimeMs;
 
@@ -127,9 +130,9 @@ public final class TaskTime {
         streamTimeMs = Math.max(streamTimeMs, timeMs);
     }
 
-    /** Returns the time of the current record, or -1 if it has no valid one. */
+    /** Returns the time of the current record in its input, or -1 if it has no valid one. */
     long getRecordTimeMs() {
-        return recordTimeMs;
+        return orderedTimeMs == NONE ? recordTimeMs : Math.min(recordTimeMs, inputTimeMs);
     }
 
     long getWriteTimeMs() {
@@ -146,7 +149,8 @@ public final class TaskTime {
     }
 
     /** Gives the current call the stream time {@code timeMs}, whatever its record's timestamp and its input's mode are. */
-    void beginOrderedCall(long timeMs, boolean isUntimed) {
+    void beginOrderedCall(long timeMs, long inputTimeMs, boolean isUntimed) {
+        this.inputTimeMs = inputTimeMs;
         orderedTimeMs = timeMs;
         isRecordUntimed = isUntimed;
     }

@@ -47,6 +47,7 @@ record JobFeatures(Set<Feature> features, long graceSeconds, long gapSeconds, Ma
 
     static final JobFeatures NONE = new JobFeatures(Set.of(), 0, 1, Map.of());
     static final Serde<String> STRINGS = Serdes.String();
+    private static final List<Long> GRACE_SECONDS = List.of(0L, 5L, 15L, 45L);
     private static final long WINDOW_MS = 2_000;
     private static final long ROLL_UP_MS = 6_000;
     private static final long MAX_DELAY_MS = 3_000;
@@ -62,7 +63,8 @@ record JobFeatures(Set<Feature> features, long graceSeconds, long gapSeconds, Ma
         if (index == Feature.values().length) {
             return new JobFeatures(features, graceSeconds, 3 - gapSeconds, generations);
         } else if (index > Feature.values().length + 1) {
-            return new JobFeatures(features, 5L * random.nextInt(4), gapSeconds, generations);
+            return new JobFeatures(
+                    features, GRACE_SECONDS.get(random.nextInt(GRACE_SECONDS.size())), gapSeconds, generations);
         }
         Feature feature = index < Feature.values().length ? Feature.values()[index] : Feature.WINDOWS;
         Set<Feature> changed = EnumSet.noneOf(Feature.class);

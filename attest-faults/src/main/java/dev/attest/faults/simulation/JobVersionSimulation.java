@@ -20,7 +20,7 @@ final class JobVersionSimulation {
     private static final long PARTITION_LAG_MS = 700;
 
     /** Covers the longest grace period and session, the roll-up and the maximum delay. */
-    private static final long CLOSING_PERIOD_MS = 45_000;
+    private static final long CLOSING_PERIOD_MS = 75_000;
 
     private final Coverage coverage = new Coverage();
     private final VersionOracle oracle = new VersionOracle();

@@ -2,7 +2,6 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class JobVersionSimulationTest {
@@ -21,7 +20,6 @@ class JobVersionSimulationTest {
     }
 
     @Test
-    @KnownBug("the lookup lacks its row")
     void addedGlobalJoinFindsItsRowDuringTheDeployment() {
         Campaign.Result result = Campaign.runCampaign("--versions", "--first-seed=20692", "--seeds=1");
 
