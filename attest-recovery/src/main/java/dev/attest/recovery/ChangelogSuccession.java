@@ -18,7 +18,9 @@ final class ChangelogSuccession {
 
     /** Adds the steps that must precede the resume of {@code tasks}. Blocks. */
     static void addSteps(DamagedLog log, List<Integer> tasks, ResultPolicy policy) {
-        if (log.getControl().getSnapshotStores().isEmpty()) {
+        // Until a worker has joined a new control topic, that does not show whether the application has a store.
+        if (log.getControl().getSnapshotStores().isEmpty()
+                && !log.getControl().getRoster().listDefinitions().isEmpty()) {
             return;
         }
         UUID currentId = log.getTopicId(log.getTopics().getChangelog());

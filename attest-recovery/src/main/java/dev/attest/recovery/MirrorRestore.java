@@ -1,8 +1,10 @@
 package dev.attest.recovery;
 
 import dev.attest.api.Partitioner;
+import dev.attest.control.Agreement;
 import dev.attest.control.ControlAttributes;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.RecoveryState;
@@ -27,7 +29,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +108,10 @@ final class MirrorRestore {
                 "record in the store that this cluster takes over from " + sourceIds,
                 () -> sourceIds.forEach(this::writeTakeover));
         removeErasureRequests(tasks.size());
+        tasks.stream()
+                .map(MirroredTask::getPartition)
+                .filter(task -> hasOrphanedCommits(log, task))
+                .forEach(this::deleteOrphanedCommits);
         log.addStep("halt " + tasks.size() + " waiting task(s)", () -> haltTasks(tasks));
         new StateContext(
                         log,
@@ -112,7 +120,7 @@ final class MirrorRestore {
                                 .toList(),
                         lineage.listReplacedIds(),
                         ResultPolicy.EXACT)
-                .adoptHistory();
+                .adoptHistory(hasOtherState(tasks));
         log.addStep(
                 "commit their snapshots and input positions",
                 () -> ParallelTasks.runEach(log, tasks, this::commitTask));
@@ -121,6 +129,36 @@ final class MirrorRestore {
                 () -> ParallelTasks.runEach(log, tasks, MirrorRestore::requireStoppedMirror));
         log.addStep("make every task report its partitioners again", this::resetCandidates);
         log.addStep("clear their halts", () -> ParallelTasks.runEach(log, tasks, MirrorRestore::releaseTask));
+    }
+
+    /** A task that a restore in place will give a snapshot of this cluster has no state yet. */
+    private boolean hasOtherState(List<MirroredTask> tasks) {
+        Set<Integer> partitions = tasks.stream().map(MirroredTask::getPartition).collect(Collectors.toSet());
+        return IntStream.range(0, log.getSource().getPartitionCount())
+                .filter(task -> !partitions.contains(task) && !hasOrphanedCommits(log, task))
+                .mapToObj(log::findLastCommit)
+                .anyMatch(last -> last != null && !isWaiting(last));
+    }
+
+    /** A running worker can commit to a recreated changelog, which lacks the state that those commits continue. */
+    static boolean hasOrphanedCommits(DamagedLog own, int task) {
+        CommitHeader last = own.findCause(task) == null ? null : own.findLastCommit(task);
+        return last != null
+                && !isReplaceable(last)
+                && Repin.hasCurrentId(own, last)
+                && !SetAside.isReplaceable(own, task);
+    }
+
+    private void deleteOrphanedCommits(int task) {
+        TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), task);
+        log.addStep(
+                "delete the commits of task " + task + ", from which no worker can rebuild it",
+                () -> log.waitForResult(
+                        "the truncation of " + changelog,
+                        log.getWritingLog()
+                                .deleteRecords(
+                                        changelog,
+                                        log.getSource().getOffsets(task).end())));
     }
 
     /** A request to the waiting tasks would follow their replay, and so delete later entries. A caller that still waits repeats it. */
@@ -175,7 +213,7 @@ final class MirrorRestore {
                 cause instanceof HaltCause.BrokenChain && last != null && SnapshotCatalog.isAdoption(last);
         if (!isWaiting(last)
                 && !(cause instanceof HaltCause.Failover && isReplaceable(last))
-                && !(isForeign && (last == null || isUnloadable))) {
+                && !(isForeign && (last == null || isUnloadable || hasOrphanedCommits(own, task)))) {
             if (isForeign && !isReplaced && cause == null) {
                 throw new RefusalException(
                         "task " + task + " has already read input or imports on this cluster. " + RESET_ADVICE);
@@ -245,6 +283,31 @@ final class MirrorRestore {
             own.waitUntil("the next poll", () -> own.getScheduling().getNowMs() >= nextPollMs);
         }
         return last;
+    }
+
+    /**
+     * After a lost control topic, the workers that a repin has stopped define and pin the application's topics when they restart.
+     * Returns whether it has had to wait for that.
+     */
+    static boolean waitForDefinition(DamagedLog log) {
+        if (hasPinnedDefinition(log.getControl())
+                || log.selectHalted(List.of()).stream().noneMatch(log::followsLostControlTopic)) {
+            return false;
+        }
+        long deadlineMs = log.getScheduling().getNowMs() + WORKER_TIMEOUT_MS;
+        log.waitUntil(
+                "the workers' definition",
+                () -> hasPinnedDefinition(log.getControl())
+                        || log.getScheduling().getNowMs() > deadlineMs);
+        return true;
+    }
+
+    private static boolean hasPinnedDefinition(ControlView control) {
+        Agreement agreement = control.getAgreement();
+        return agreement != null
+                && control.getIdentities().stream()
+                        .anyMatch(identity ->
+                                identity.topics().keySet().stream().anyMatch(agreement.getDefinition()::isInput));
     }
 
     static boolean isWaiting(@Nullable CommitHeader last) {

@@ -50,11 +50,15 @@ final class MirroredResults {
     private boolean hasUnpairedResult;
     private long maxGap;
 
+    /** Whether a record has been paired with a result that has another timestamp. */
+    private boolean hasReplacedTimestamps;
+
     /**
      * Blocks.
      *
      * @param outputRange the offsets after the snapshot
      * @param inputRanges the same for each input partition of the task, its own one first
+     * @param canReplay false if the task would decide some records otherwise than their results show
      */
     MirroredResults(
             DamagedLog log,
@@ -63,7 +67,8 @@ final class MirroredResults {
             InputProgress snapshotProgress,
             TopicPartition output,
             OffsetRange outputRange,
-            Map<TopicPartition, OffsetRange> inputRanges) {
+            Map<TopicPartition, OffsetRange> inputRanges,
+            boolean canReplay) {
         this.log = log;
         this.format = format;
         this.snapshotProgress = snapshotProgress;
@@ -74,7 +79,7 @@ final class MirroredResults {
         Set<Long> ownMirrorIds = writers.listMirrorIds(own.getKey(), replayEndOffset);
         comparesTimestamps = !hasAppendTimes(outputRange.start(), inputRanges, ownMirrorIds);
         // Nothing in a mirror orders the records of several partitions.
-        if (inputRanges.size() == 1) {
+        if (canReplay && inputRanges.size() == 1) {
             extendReplay(own.getKey(), own.getValue().end(), ownMirrorIds);
         }
         Set<Integer> partitions = checkImportedResults(own.getKey().topic());
@@ -226,11 +231,31 @@ final class MirroredResults {
 
     /**
      * Compares the next result with the next record of one producer. A mirror gives a record without a timestamp and its result
-     * two different ones, but only the order of its own records is certain.
+     * two different ones, but only the order of its own records is certain. The mirror of a region that has
+     * itself failed over can have the retry of a payment in place of that payment. Such a retry has a result of its own.
      */
     private boolean isNextResultOf(RecordSummary result, RecordSummary record, boolean isMirror) {
-        return result.isResultOf(record, comparesTimestamps)
-                || (isMirror && result.isCertainResultOf(record, /* comparesTimestamps= */ false));
+        if (result.isResultOf(record, comparesTimestamps)) {
+            return true;
+        }
+        if (!isMirror || !result.isCertainResultOf(record, /* comparesTimestamps= */ false)) {
+            return false;
+        }
+        // Only the first such record costs a search, and a mismatch ends the pairing in order.
+        hasReplacedTimestamps = hasReplacedTimestamps || !hasResultWithItsTimestamp(record);
+        return hasReplacedTimestamps;
+    }
+
+    private boolean hasResultWithItsTimestamp(RecordSummary record) {
+        try (RecordScanner results = new RecordScanner(log, output, importedRange.start(), importedRange.end())) {
+            while (results.advance()) {
+                RecordSummary result = TaskResults.parseResult(format, results.copyRecord());
+                if (result != null && result.isCertainResultOf(record, /* comparesTimestamps= */ true)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns the lowest input offset that the next result of {@code input} can name. */

@@ -140,18 +140,23 @@ final class MirroredTask {
 
     /** Nothing shows which results since the snapshot have had its shorter window.  */
     private void checkWindows(DamagedLog log) {
-        Agreement agreement = Objects.requireNonNull(log.getControl().getAgreement());
-        boolean hasLaterResults = pairing != null && pairing.digest().count() + pairing.importedCount() > 0;
-        for (StoreDefinition store : CopySource.Copy.fromSnapshot(snapshot).listOwnStores()) {
-            if (hasLaterResults
-                    && store.windowSeconds() > 0
-                    && agreement.getDefinition().getWindowSeconds(store) > store.windowSeconds()) {
+        if (pairing != null && pairing.digest().count() + pairing.importedCount() > 0) {
+            for (StoreDefinition store : listLengthenedStores(log)) {
                 addLoss(
                         Loss.Kind.LATE_EXPIRY,
                         "snapshot " + snapshot.entry().number() + " has a window of " + store.windowSeconds()
                                 + " s, and the workers a longer one. IDs that have expired since then count again");
             }
         }
+    }
+
+    /** Returns the snapshot's stores to which the workers give a longer window. */
+    private List<StoreDefinition> listLengthenedStores(DamagedLog log) {
+        Agreement agreement = Objects.requireNonNull(log.getControl().getAgreement());
+        return CopySource.Copy.fromSnapshot(snapshot).listOwnStores().stream()
+                .filter(store -> store.windowSeconds() > 0
+                        && agreement.getDefinition().getWindowSeconds(store) > store.windowSeconds())
+                .toList();
     }
 
     /** Checks the records that get no new result: those before {@code position}, the replayed and the skipped ones. */
@@ -217,7 +222,9 @@ final class MirroredTask {
                     selected.getProgress(),
                     outputs.get(0),
                     Objects.requireNonNull(ranges.get(outputs.get(0))),
-                    inputRanges);
+                    inputRanges,
+                    // Under a longer window, a replay would take a reused ID for a duplicate.
+                    /* canReplay= */ listLengthenedStores(log).isEmpty());
             pairing = results.getPairing();
             outputStartOffset =
                     Objects.requireNonNull(ranges.get(outputs.get(0))).start();

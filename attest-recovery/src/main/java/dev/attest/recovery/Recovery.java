@@ -183,7 +183,20 @@ public final class Recovery {
      * @param isSourceStopped the operator's statement that the other cluster's workers and the mirror have stopped
      */
     public void restoreMirroredTasks(SnapshotSource source, boolean isSourceStopped) {
-        runDefaultAction(log -> new MirrorRestore(log, source, isSourceStopped, isMirrorFirst).planTasks());
+        Consumer<DamagedLog> failover =
+                log -> new MirrorRestore(log, source, isSourceStopped, isMirrorFirst).planTasks();
+        AtomicBoolean hasWaited = new AtomicBoolean();
+        runDefaultAction(log -> {
+            if (isSourceStopped && MirrorRestore.waitForDefinition(log)) {
+                hasWaited.set(true);
+            } else if (!hasWaited.get()) {
+                failover.accept(log);
+            }
+        });
+        // A log knows only the topics that were pinned when it was opened.
+        if (hasWaited.get()) {
+            runDefaultAction(failover);
+        }
     }
 
     /** @param value the operator's statement that only the mirror wrote to the input until it stopped, which saves a read of it */

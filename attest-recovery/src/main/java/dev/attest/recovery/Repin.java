@@ -353,7 +353,7 @@ public final class Repin {
                 isSameCluster || (formerIds.isEmpty() && hasCurrentId(log, commit)));
     }
 
-    private static boolean hasCurrentId(DamagedLog log, CommitHeader commit) {
+    static boolean hasCurrentId(DamagedLog log, CommitHeader commit) {
         return commit.progress().topicIds().entrySet().stream()
                 .anyMatch(entry -> !log.isDeleted(entry.getKey())
                         && log.getTopicId(entry.getKey()).equals(entry.getValue()));

@@ -130,7 +130,9 @@ final class SnapshotLineage {
                 isUndecided = true;
                 return;
             }
-            if (MirrorRestore.isWaiting(last) || (last == null && log.findCause(task) != null)) {
+            if (MirrorRestore.isWaiting(last)
+                    || (last == null && log.findCause(task) != null)
+                    || MirrorRestore.hasOrphanedCommits(log, task)) {
                 addPredecessors(others);
                 return;
             }

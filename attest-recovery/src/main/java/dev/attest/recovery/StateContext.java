@@ -18,6 +18,7 @@ import dev.attest.store.CommitHeader;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -59,13 +60,8 @@ final class StateContext {
         control = log.getControl();
         states.forEach(state -> requireTaskCount(log, state));
         stored = new RecordedStores(log, states, policy).readContexts();
-        List<DefinitionHistory> histories = states.stream()
-                .flatMap(state -> Stream.ofNullable(findHistory(state)))
-                .toList();
-        history = histories.stream()
-                .max(Comparator.comparingInt(DefinitionHistory::getLength)
-                        .thenComparingInt(candidate -> candidate.starts().size()))
-                .orElse(null);
+        history =
+                mergeCandidates(states.stream().flatMap(this::streamCandidates).toList());
         if (history != null) {
             states.forEach(state -> requireAncestor(state.identity().partition(), state.commit(), history));
             addUnconfirmedChange(history, policy);
@@ -120,29 +116,69 @@ final class StateContext {
                 + (formerCount == 0 ? " at its former value" : "=" + formerCount) + ", and begin again";
     }
 
-    /** Returns the definitions up to the state's commit, and the later ones that the store has confirmed. */
-    private @Nullable DefinitionHistory findHistory(Copy state) {
-        if (ControlAttributes.countDefinitions(state.commit()) == 0) {
+    /** @param predecessorCount the number of changelogs that the source of {@code history} has replaced, or -1 for a commit */
+    private record Candidate(DefinitionHistory history, int predecessorCount) {
+        int getLength() {
+            return history.getLength();
+        }
+
+        long sumWindowSeconds() {
+            return history.getLast().stores().values().stream()
+                    .mapToLong(StoreDefinition::windowSeconds)
+                    .sum();
+        }
+
+        long countResolvedStarts() {
+            return history.starts().stream()
+                    .filter(start -> !start.partitions().isEmpty())
+                    .count();
+        }
+    }
+
+    /**
+     * Returns the longest history. Equally long ones can differ in their windows, which come from the latest changelog, and in their
+     * starts, which a failover or a loss can have removed from that changelog's.
+     */
+    private static @Nullable DefinitionHistory mergeCandidates(List<Candidate> candidates) {
+        if (candidates.isEmpty()) {
             return null;
         }
+        Comparator<Candidate> byLength = Comparator.comparingInt(Candidate::getLength);
+        Candidate latest = Collections.max(
+                candidates,
+                byLength.thenComparingInt(Candidate::predecessorCount).thenComparingLong(Candidate::sumWindowSeconds));
+        Candidate withStarts = Collections.max(
+                candidates.stream()
+                        .filter(candidate -> latest.history.isPrefixOf(candidate.history))
+                        .toList(),
+                Comparator.comparingLong(Candidate::countResolvedStarts).thenComparingInt(Candidate::predecessorCount));
+        return new DefinitionHistory(latest.history.definitions(), withStarts.history.starts());
+    }
+
+    /** Returns the definitions up to the state's commit, each time with later ones that the store has confirmed. */
+    private Stream<Candidate> streamCandidates(Copy state) {
+        if (ControlAttributes.countDefinitions(state.commit()) == 0) {
+            return Stream.empty();
+        }
         DefinitionHistory committed = StateDefinitions.parseHistory(state.commit());
-        Optional<DefinitionHistory> later = streamContexts(state)
-                .sorted(Comparator.comparingInt(
-                        context -> -context.replacedChangelogs().size()))
-                .map(context -> context.isIntent()
-                                && !hasWorkers(context.history())
-                                && (committed == null || !context.history().isPrefixOf(committed))
-                        ? removeLast(context.history())
-                        : context.history())
+        List<Candidate> later = streamContexts(state)
+                .map(context -> new Candidate(
+                        context.isIntent()
+                                        && !hasWorkers(context.history())
+                                        && (committed == null
+                                                || !context.history().isPrefixOf(committed))
+                                ? removeLast(context.history())
+                                : context.history(),
+                        context.replacedChangelogs().size()))
                 .filter(candidate -> committed == null
                         ? state.getDefinitions()
-                                .isCoveredBy(candidate.definitions().get(0))
-                        : committed.isPrefixOf(candidate))
-                .max(Comparator.comparingInt(DefinitionHistory::getLength)
-                        .thenComparingLong(candidate -> candidate.starts().stream()
-                                .filter(start -> !start.partitions().isEmpty())
-                                .count()));
-        return later.orElseGet(() -> committed == null ? inferHistory(state) : committed);
+                                .isCoveredBy(candidate.history.definitions().get(0))
+                        : committed.isPrefixOf(candidate.history))
+                .toList();
+        return later.isEmpty()
+                ? Stream.ofNullable(committed == null ? inferHistory(state) : committed)
+                        .map(own -> new Candidate(own, -1))
+                : later.stream();
     }
 
     /** What the workers have stored since the loss is only their own definition. */
@@ -249,8 +285,12 @@ final class StateContext {
         return true;
     }
 
-    /** Adds the steps of a failover, after which the control topic has the states' definitions and then the workers'. */
-    void adoptHistory() {
+    /**
+     * Adds the steps of a failover, after which the control topic has the states' definitions and then the workers'.
+     *
+     * @param hasOtherState whether another task has a state, which has run under the history of an earlier command
+     */
+    void adoptHistory(boolean hasOtherState) {
         DefinitionHistory present = DefinitionHistory.fromControl(control);
         DefinitionHistory source =
                 history != null ? history : new DefinitionHistory(List.of(present.getLast()), List.of());
@@ -271,8 +311,7 @@ final class StateContext {
             ContextChecks.addFailoverLosses(
                     log, state, source.withDefinition(present.getLast()).withStarts(storedStarts));
         }
-        // Any other task runs under the history that an earlier command has adopted.
-        if (states.size() == log.getSource().getPartitionCount()
+        if (!hasOtherState
                 && !(restored.isPrefixOf(present) && present.isPrefixOf(restored))
                 && (hasLevel5() || !restored.isEquivalentTo(present))) {
             addReplacement(restored);

@@ -11,6 +11,8 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -91,9 +93,26 @@ public record StoredContext(
                         e);
             }
         }
-        return contexts.stream()
+        List<StoredContext> latest = contexts.stream()
                 .filter(context -> contexts.stream().noneMatch(context::isSupersededBy))
                 .toList();
+        return latest.stream()
+                .map(context -> context.withIndirectPredecessors(latest))
+                .toList();
+    }
+
+    /** A recovery that cannot read the store records only the changelog of its disks. */
+    private StoredContext withIndirectPredecessors(List<StoredContext> contexts) {
+        SortedSet<UUID> ids = new TreeSet<>(replacedChangelogs);
+        int formerCount;
+        do {
+            formerCount = ids.size();
+            contexts.stream()
+                    .filter(context -> ids.contains(context.changelogId))
+                    .forEach(context -> ids.addAll(context.replacedChangelogs));
+            ids.remove(changelogId);
+        } while (ids.size() > formerCount);
+        return new StoredContext(clusterId, changelogId, controlTopicId, epoch, List.copyOf(ids), history, isIntent);
     }
 
     private boolean isSupersededBy(StoredContext other) {

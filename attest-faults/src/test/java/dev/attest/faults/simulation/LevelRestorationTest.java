@@ -26,7 +26,8 @@ class LevelRestorationTest extends RecoveryTestBase {
         assertThat(environment.cluster().getPartition(control).readCommitted(0).stream()
                         .filter(record -> record.value() != null)
                         .map(record -> ControlCodec.decodeValue(record.value())))
-                .contains(new ControlRecord.LevelHold())
+                // A hold of a lower level would refuse a starting worker.
+                .containsSubsequence(new ControlRecord.Level(FeatureLevel.MINIMUM), new ControlRecord.LevelHold())
                 .anyMatch(record -> record instanceof ControlRecord.Identity identity
                         && identity.stores().containsKey("seen-ids"));
     }

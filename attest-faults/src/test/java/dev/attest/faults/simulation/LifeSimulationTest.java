@@ -40,17 +40,13 @@ class LifeSimulationTest {
     @Test
     @KnownBug("seeds with a wrong result")
     void severalRecoveriesGiveNoWrongResult() {
-        assertThat(selectFailingSeeds(200693, 201264, 207400, 210676, 219180))
-                .as("seeds with a wrong result")
-                .isEmpty();
+        assertThat(selectFailingSeeds(210676)).as("seeds with a wrong result").isEmpty();
     }
 
     @Test
     @KnownBug("seeds without a way on")
     void severalRecoveriesLeaveAWayOn() {
-        assertThat(selectFailingSeeds(200064, 200973, 204402, 205929))
-                .as("seeds without a way on")
-                .isEmpty();
+        assertThat(selectFailingSeeds(202982)).as("seeds without a way on").isEmpty();
     }
 
     private static long[] selectFailingSeeds(long... seeds) {

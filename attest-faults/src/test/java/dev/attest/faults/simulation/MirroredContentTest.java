@@ -81,8 +81,9 @@ class MirroredContentTest extends RegionTestBase {
     }
 
     /** The source reuses an ID that has expired. The target has twice its window. */
-    @Test
-    void mirroredResultRenewsAnIdThatIsPresent() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mirroredResultRenewsAnIdThatIsPresent(boolean isRecordMirrored) {
         run = new FailoverRun(/* seed= */ 5, 1, 1);
         assertThat(run.getWindowSeconds()).isGreaterThan(4);
         long startMs = run.scheduler.getEpochMs();
@@ -99,6 +100,9 @@ class MirroredContentTest extends RegionTestBase {
                 .contains("accepted");
         run.source.stopWorkers();
         run.mirrorTopic(Region.OUTPUT, Long.MAX_VALUE);
+        if (isRecordMirrored) {
+            run.mirrorAll();
+        }
         restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
                 .getPlan()
                 .computeHash());
@@ -243,7 +247,11 @@ class MirroredContentTest extends RegionTestBase {
     }
 
     private String sendPayment(Region region, String id, long timestampMs) {
-        String value = "{\"payment_id\":\"" + id + "\",\"amount_minor\":2,\"currency\":\"EUR\"}";
+        return sendPayment(region, id, 2, timestampMs);
+    }
+
+    private String sendPayment(Region region, String id, long amountMinor, long timestampMs) {
+        String value = "{\"payment_id\":\"" + id + "\",\"amount_minor\":" + amountMinor + ",\"currency\":\"EUR\"}";
         region.getCluster()
                 .append(new ProducerRecord<>(
                         Region.INPUT, 0, timestampMs, "acme".getBytes(UTF_8), value.getBytes(UTF_8)));
@@ -310,6 +318,26 @@ class MirroredContentTest extends RegionTestBase {
 
         importOpening(run.target, new Total(5_000, 1));
         assertThat(sendPayment(run.target)).contains("\"total_minor\":5009,");
+    }
+
+    /** The input of a region that has failed over has the retry, but not the payment of the first result. */
+    @Test
+    void retryIsNotReplayedInPlaceOfAnUnmirroredPayment() {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(0);
+        long timestampMs = run.scheduler.getEpochMs();
+        sendPayment(run.source, "retried", timestampMs);
+        var input = run.source.environment.getPartition(Region.INPUT, 0);
+        input.deleteBefore(input.getOffsets().end());
+        assertThat(sendPayment(run.source, "retried", 5, timestampMs + 1)).contains("duplicate");
+        run.source.stopWorkers();
+        run.mirrorAll();
+
+        restoreTasks();
+
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":4,");
+        assertThat(run.target.readRecords(Region.OUTPUT, 0))
+                .hasSize(run.source.readRecords(Region.OUTPUT, 0).size() + 1);
     }
 
     private void loseImport(Total opening) {

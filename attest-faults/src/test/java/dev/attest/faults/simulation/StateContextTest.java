@@ -22,13 +22,16 @@ import dev.attest.plan.Loss;
 import dev.attest.recovery.Recovery;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.Resume;
+import dev.attest.recovery.SnapshotSource;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.Stall;
 import dev.attest.snapshot.StoredErasure;
+import dev.attest.snapshot.StoredTask;
 import dev.attest.store.FeatureLevel;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -713,6 +716,122 @@ class StateContextTest {
     }
 
     @Test
+    void longerWindowOfARegionWithoutSnapshotsOutranksTheContextWithAStartPosition() {
+        first.sendRecords(Region.INPUT, 100);
+        first.runVersion(SHORT_WINDOW, VersionedRegion.Feature.INPUT_FROM_END);
+        VersionedRegion second = failOverWithoutSnapshots(HELD_INPUT, LONG_WINDOW);
+        second.runFor(5_000);
+        second.loseBothTopics();
+        second.loseDisk();
+        second.startWorker(HELD_INPUT, SHORT_WINDOW);
+
+        assertThatThrownBy(() -> second.restore(/* isFailover= */ true))
+                .hasMessageContaining("has had a window of 2592000 s");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failoverIsRepeatedAfterARunningWorkerHasCommittedToARecreatedChangelog(boolean losesControlTopic) {
+        first.runVersion();
+        VersionedRegion second = failOverWithoutSnapshots(HELD_INPUT);
+        second.processRecord();
+        second.commitToRecreatedChangelog();
+        if (losesControlTopic) {
+            second.loseControlTopic();
+        }
+        second.loseDisk();
+        second.runCommand(Recovery::pinTopics);
+        second.startWorker(HELD_INPUT);
+
+        second.restore(/* isFailover= */ true);
+
+        assertThat(second.processRecord()).isEqualTo("[13]");
+    }
+
+    @Test
+    void failoverWaitsForTheWorkersThatARepinHasStopped() {
+        first.runVersion();
+        VersionedRegion second = failOverWithoutSnapshots(HELD_INPUT);
+        second.loseBothTopics();
+        second.loseDisk();
+        second.runCommand(Recovery::pinTopics);
+        template.scheduler().schedule(10_000, () -> second.machine.setEnabled(true));
+
+        second.restore(/* isFailover= */ true);
+
+        assertThat(second.processRecord()).isEqualTo("[11]");
+    }
+
+    @Test
+    void failoverOfSomeTasksAdoptsTheHistory() {
+        Environment twoTasks = new Environment(
+                template.scheduler(),
+                Scenario.drawForRegions(template.scheduler(), 2, 1, 300, FeatureLevel.LATEST),
+                template.cluster(),
+                template.workload(),
+                template.recorder(),
+                bucket);
+        VersionedRegion source = new VersionedRegion(twoTasks);
+        source.startWorker(EXTRA_STORE);
+        source.processRecords(Region.INPUT, 10);
+        source.runFor(45_000);
+        source.stopWorker();
+        // Only the other task gets snapshots from now on.
+        failWrites(key -> key.contains("/0/"));
+        VersionedRegion second = new VersionedRegion(twoTasks);
+        second.startWorker(HELD_INPUT, EXTRA_STORE);
+        SimulatedMirror mirror = new SimulatedMirror(source.region.getCluster(), second.region.getCluster());
+        source.region.listMirroredPartitions().forEach(partition -> mirror.copyRecords(partition, Long.MAX_VALUE));
+        second.runFor(5_000);
+        second.region.isMirrorFirst = true;
+        second.restore(/* isFailover= */ true);
+        second.startWorker(HELD_INPUT, DROPPED_STORE);
+        second.startWorker(HELD_INPUT, EXTRA_STORE);
+        second.loseBothTopics();
+        second.loseDisk();
+        second.startWorker(HELD_INPUT, EXTRA_STORE);
+
+        second.runCommand(recovery -> {
+            second.machine.setEnabled(true);
+            recovery.restoreMirroredTasks(
+                    new SnapshotSource(Region.STORE, bucket.connect(null), listStoredTasks(), null),
+                    /* isSourceStopped= */ true);
+        });
+        second.startWorker(HELD_INPUT, EXTRA_STORE);
+
+        assertThat(second.processRecord()).isEqualTo("[11, 1]");
+    }
+
+    private List<StoredTask> listStoredTasks() {
+        try {
+            return StoredTask.listTasks(bucket.connect(null), Workload.APPLICATION_ID);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Test
+    void failoverFindsAnErasureAfterTwoRecoveriesThatCannotReadTheStore() {
+        first.runVersion();
+        takeLastSnapshot();
+        failWrites(key -> key.endsWith(".run") || key.endsWith(".manifest"));
+        for (int index = 0; index < 2; index++) {
+            first.loseBothTopics();
+            bucket.setSettings(process -> SnapshotSettings.DEFAULT);
+            first.recover();
+            bucket.setSettings(process -> new SnapshotSettings(Region.STORE, false, 20_000, FailoverRun.RETENTION_MS));
+            first.startWorker();
+        }
+        eraseKey(first);
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+
+        failOver(second);
+
+        assertThat(second.processRecord()).isEqualTo("[1]");
+    }
+
+    @Test
     void dropInARegionWithoutSnapshotsIsKnownToTheNextFailover() {
         first.runVersion(EXTRA_STORE);
         VersionedRegion second = failOverWithoutSnapshots(HELD_INPUT, EXTRA_STORE);
@@ -767,7 +886,6 @@ class StateContextTest {
     }
 
     @Test
-    @KnownBug("the count after an erasure")
     void failoverRepeatsAnErasureAfterARecoveryBeforeAnyWorkerHasJoined() {
         first.runVersion();
         takeLastSnapshot();

@@ -51,6 +51,7 @@ final class VersionedRegion {
         DROPPED_STAGE,
         SHORT_WINDOW,
         LONG_WINDOW,
+        INPUT_FROM_END,
         HELD_INPUT
     }
 
@@ -98,6 +99,8 @@ final class VersionedRegion {
             builder.addInput(INPUT, Processors.forward(STAGE)).addRepartition(STAGE, counter);
         } else if (features.contains(Feature.HELD_INPUT)) {
             builder.addInput(INPUT, InputMode.HELD, counter);
+        } else if (features.contains(Feature.INPUT_FROM_END)) {
+            builder.addInput(INPUT, counter).startAt(StartPosition.END);
         } else {
             builder.addInput(INPUT, counter);
         }
@@ -160,12 +163,29 @@ final class VersionedRegion {
     }
 
     void recreateTopic(String topic) {
-        region.getCluster().createTopic(topic, 1, 1 << 20);
+        region.getCluster().createTopic(topic, region.getTaskCount(), 1 << 20);
     }
 
     void loseChangelog() {
         stopWorker();
         recreateTopic(program.getTopics().getChangelog());
+    }
+
+    /** Processes a record, and leaves only its owner's commits in a new changelog, as if that owner had not noticed the new topic. */
+    void commitToRecreatedChangelog() {
+        stopWorker();
+        String changelog = program.getTopics().getChangelog();
+        int formerCount = region.readRecords(changelog, 0).size();
+        machine.setEnabled(true);
+        processRecord();
+        stopWorker();
+        var records = region.readRecords(changelog, 0);
+        recreateTopic(changelog);
+        var transaction = region.getCluster().beginTransaction();
+        records.subList(formerCount, records.size())
+                .forEach(record -> transaction.append(
+                        new ProducerRecord<>(changelog, 0, record.key(), record.value(), record.headers())));
+        transaction.commit();
     }
 
     void loseControlTopic() {
