@@ -4,9 +4,20 @@
 
 **Cause.** `ResizeGate` already learned each task's partitioner, but took a contradiction as the sign of a custom one, and only ended its own checks.
 
-**Fix.** Once enough keys have shown a hash, with odds of 2^40 against chance, a record that contradicts it runs under a watch. If it uses its own key in a store, the call has no effect and the task halts. If it does not, it counts as before. The halt names two ways on: skipping the record, and `withAnyPartitionCount()`, with which the DSL adds a stage and the key continues its first state.
+**Fix.** Once enough keys have shown a hash, with odds of 2^40 against chance, a record that contradicts it runs under a watch. If it uses its own key in a store, the call has no effect and the task halts. If it does not, it counts as before. The halt names two ways on: skipping the record, and `withCustomPartitioner()`. With `withAnyPartitionCount()`, the DSL adds a stage and the key continues its first state.
 
 **Wrong guess.** An application whose keys had always followed one hash was expected to have no other partitioner. A model reviewer showed a healthy one: murmur2, except for one rare key that is pinned to a partition. It would have halted after the upgrade, so only tasks that began at level 5 have the check. A new application with such a partitioner must declare it.
+
+**Why that halt stays.** When the record arrives, two histories can be equal in every topic and store:
+
+| History | Right action |
+| --- | --- |
+| A custom partitioner pins the key, which never reaches another task | Process it |
+| A second producer has sent the key's first record, and the usual producer's follows in another partition | Halt, or the key has two states |
+
+Only a later record, in another task, separates them. To halt there, the first task would have to publish the key, and wait until the other one has searched its stores and committed a watch for it. That protocol was not built: it would put keys on the control topic, where no erasure reaches them, and a second producer with keys of its own would add one entry for each. Undoing the check would bring back a wrong result without any report, which is worse than a halt. No existing application meets it.
+
+**The first way on lost state.** The halt advised `withAnyPartitionCount()`. Its stage places keys by murmur2, so with another hash the step needed a new name and an empty store. `withCustomPartitioner()` only turns the check off (`SourcePartitionsTest#declarationOfACustomPartitionerEndsTheHaltAndKeepsAllState`, with all three hashes).
 
 **What stays open.**
 

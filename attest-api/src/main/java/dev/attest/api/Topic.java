@@ -8,15 +8,21 @@ import org.apache.kafka.common.serialization.Serde;
  *
  * @param isManaged whether the application creates the topic itself, as {@code <application-id>-<name>}
  * @param hasAnyPartitionCount see {@link #withAnyPartitionCount}
+ * @param hasCustomPartitioner see {@link #withCustomPartitioner}
  */
 public record Topic<K, V>(
-        String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged, boolean hasAnyPartitionCount)
+        String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged, boolean hasAnyPartitionCount, boolean hasCustomPartitioner)
         implements Resource {
     public Topic {
         Arguments.checkName("topic", name);
         if (isManaged && hasAnyPartitionCount) {
             throw new IllegalArgumentException("managed topic " + name + " has one partition for each task");
         }
+    }
+
+    /** Defines a topic without the declaration {@link #withCustomPartitioner}. */
+    public Topic(String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged, boolean hasAnyPartitionCount) {
+        this(name, keySerde, valueSerde, isManaged, hasAnyPartitionCount, false);
     }
 
     /** Defines a topic that is partitioned like the other inputs. */
@@ -39,7 +45,16 @@ public record Topic<K, V>(
      * {@code p}, so its records need a repartition stage before they meet state by key. It needs feature level 4.
      */
     public Topic<K, V> withAnyPartitionCount() {
-        return new Topic<>(name, keySerde, valueSerde, isManaged, true);
+        return new Topic<>(name, keySerde, valueSerde, isManaged, true, hasCustomPartitioner);
+    }
+
+    /**
+     * Returns this topic as an input whose producers choose some keys' partitions by a rule of their own. A key that contradicts
+     * the default partitioner of the earlier keys then halts no task, so the producers must agree on each key's partition. The
+     * declaration adds no stage and moves no state, and a deployment may add or remove it.
+     */
+    public Topic<K, V> withCustomPartitioner() {
+        return new Topic<>(name, keySerde, valueSerde, isManaged, hasAnyPartitionCount, true);
     }
 
     /** Returns the topic's name in Kafka. */

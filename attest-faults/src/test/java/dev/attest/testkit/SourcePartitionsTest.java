@@ -122,7 +122,7 @@ class SourcePartitionsTest {
         TestDriver driver = sendStrayKey(builder.build(), partitioner);
 
         assertThatThrownBy(driver::processInput)
-                .hasMessageContainingAll("second state in store counts", "withAnyPartitionCount()");
+                .hasMessageContainingAll("second state in store counts", "withCustomPartitioner()");
         assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT);
     }
 
@@ -237,13 +237,47 @@ class SourcePartitionsTest {
     void newApplicationMeetsNoHaltAtAKeyThatItsPartitionerPins() {
         var unused = builder.stream(INPUT).count("counts");
         TestDriver driver = new TestDriver(builder.build(), 2);
-        for (int index = 0; index <= KEY_COUNT; index++) {
-            String key = "key-" + index;
-            int partition = Partitioner.MURMUR2.selectPartition(key.getBytes(UTF_8), 2);
-            driver.sendToPartition(INPUT, index == KEY_COUNT ? 1 - partition : partition, key, "", 1);
-        }
+        sendKeysWithOnePinned(driver, Partitioner.MURMUR2);
 
         assertThatCode(driver::processInput).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MURMUR2", "CRC32", "FNV1A"})
+    void declarationOfACustomPartitionerEndsTheHaltAndKeepsAllState(Partitioner partitioner) {
+        TestDriver driver = new TestDriver(createCountJob(INPUT), 2);
+        sendKeysWithOnePinned(driver, partitioner);
+        assertThatThrownBy(driver::processInput).hasMessageContaining("withCustomPartitioner()");
+
+        driver.crashAndUpgrade(createCountJob(INPUT.withCustomPartitioner()));
+        assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT + 1).allMatch(record -> "1".equals(record.getValue()));
+        sendKeysWithOnePinned(driver, partitioner);
+
+        assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT + 1).allMatch(record -> "2".equals(record.getValue()));
+    }
+
+    @Test
+    void declaredCustomPartitionerMeetsNoHaltAtAKeyThatItPins() {
+        TestDriver driver = new TestDriver(createCountJob(INPUT.withCustomPartitioner()), 2);
+
+        sendKeysWithOnePinned(driver, Partitioner.MURMUR2);
+
+        assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT + 1);
+    }
+
+    private static Application createCountJob(Topic<String, String> input) {
+        StreamsBuilder job = new StreamsBuilder();
+        job.stream(input).count("counts").toStream().mapValues(String::valueOf).to(OUTPUT);
+        return job.build();
+    }
+
+    /** Sends one record for each key, of which only the last contradicts {@code partitioner}. */
+    private static void sendKeysWithOnePinned(TestDriver driver, Partitioner partitioner) {
+        for (int index = 0; index <= KEY_COUNT; index++) {
+            String key = "key-" + index;
+            int partition = partitioner.selectPartition(key.getBytes(UTF_8), 2);
+            driver.sendToPartition(INPUT, index == KEY_COUNT ? 1 - partition : partition, key, "", 1);
+        }
     }
 
     @Test

@@ -21,13 +21,15 @@ final class ResizeGate {
     private final InputPartitions partitions;
     private final PartitionerEvidence evidence;
     private final String otherHashAttributeName;
+    private final boolean hasCustomPartitioner;
     private final ExecutionContext context;
     private @Nullable Request<Boolean> revocation;
 
     /** The key of the current record, if it contradicts the partitioner that enough earlier keys have shown. */
     private byte @Nullable [] strayKey;
 
-    ResizeGate(InputPartitions partitions, int taskCount, ExecutionContext context) {
+    ResizeGate(InputPartitions partitions, int taskCount, boolean hasCustomPartitioner, ExecutionContext context) {
+        this.hasCustomPartitioner = hasCustomPartitioner;
         this.partitions = partitions;
         this.context = context;
         otherHashAttributeName = OtherHashEvidence.ATTRIBUTE_PREFIX + partitions.getTopic();
@@ -80,6 +82,7 @@ final class ResizeGate {
         String misrouting = partitions.findMisrouting(
                 evidence, context.queries().getPartitionerCandidates().getHashes(), key);
         if (misrouting == null
+                && !hasCustomPartitioner
                 && evidence.getPartitioner() != null
                 && evidence.listContradicted(key).containsAll(evidence.getCandidates())) {
             strayKey = key;
@@ -106,7 +109,7 @@ final class ResizeGate {
                 ? null
                 : ("the record is misrouted, and its key would get a second state in %s: the earlier keys of topic %s agree with"
                                 + " partitioner %s, which puts its key in partition %d. Fix its producer, and skip or dead-letter the"
-                                + " record. If a custom partitioner has placed it, declare the topic withAnyPartitionCount()")
+                                + " record. If a custom partitioner has placed it, declare the topic withCustomPartitioner()")
                         .formatted(
                                 node,
                                 partitions.getTopic(),
