@@ -25,4 +25,6 @@ Four times the replay limit, and two commits, would have passed the test, but on
 
 **Tests.** `SimulationTest`, unchanged, and `CheckpointPolicyTest#standbyWithoutFreeMemoryJoinsFourCommitsInAFlush`.
 
-**Cost.** Memtables can exceed their quarter of the budget by half. Nothing was timed on real disks. Of 2,177 new seeds on 0898d20a, 7200618 still fails `PlacementSettles`, which is not traced. A corrupt transfer still discards all its files, and still pauses the replay without a timeout.
+**Cost.** Memtables can exceed their quarter of the budget by half. Nothing was timed on real disks. Of 2,177 new seeds on 0898d20a, 7200618 failed `PlacementSettles` for [another reason](transfer-of-small-files.md). A corrupt transfer still discards all its files, and still pauses the replay without a timeout.
+
+**Model review.** No fault found. The exception only removes backpressure, so it cannot stall a task, and it ends after four commits, with a running flush, or with the role. A standby that is promoted in mid-batch is backpressured at once, and its checkpoint is then due by the same rule as any owner's. The slack is checked before a commit, so each standby can exceed it by one commit, as it could exceed the limit before.

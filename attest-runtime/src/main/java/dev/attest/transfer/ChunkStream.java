@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class ChunkStream implements AutoCloseable {
     private static final int WINDOW_CHUNK_COUNT = 2;
 
+    /** Small files share a write job, because each job waits behind the store's others (journal/transfer-of-small-files.md). */
+    private static final int MAX_JOB_CHUNK_COUNT = 64;
+
     /** A longer pause would look like a stuck copy, so the source's limit cannot slow a target below about 0.7 MB/s. */
     private static final int MAX_PAUSE_MS = 3_000;
 
@@ -25,6 +28,12 @@ final class ChunkStream implements AutoCloseable {
     private final Scheduling scheduling;
     private final Queue<FileChunk> missingChunks;
     private final Queue<Request<byte[]>> window = new ArrayDeque<>();
+    private final List<ByteBuffer> responses = new ArrayList<>();
+    private final long maxBufferedBytes;
+
+    /** The size of the chunks that are requested, and not yet passed to a write job. */
+    private long bufferedBytes;
+
     private long nextRequestMs = Long.MIN_VALUE;
     private boolean isNextChunkReserved;
     private @Nullable Request<byte[]> awaitedRequest;
@@ -34,8 +43,9 @@ final class ChunkStream implements AutoCloseable {
         this.client = client;
         this.receiver = receiver;
         scheduling = client.scheduling();
-        missingChunks =
-                new ArrayDeque<>(receiver.listMissingChunks(client.service().computeChunkBytes()));
+        int chunkBytes = client.service().computeChunkBytes();
+        missingChunks = new ArrayDeque<>(receiver.listMissingChunks(chunkBytes));
+        maxBufferedBytes = (long) WINDOW_CHUNK_COUNT * chunkBytes;
     }
 
     /** Returns whether all chunks are written and synced. */
@@ -48,22 +58,30 @@ final class ChunkStream implements AutoCloseable {
         }
         awaitedRequest = null;
         window.forEach(Request::poll);
+        collectResponses();
         if (receiver.pollIdle()) {
-            if (window.isEmpty() && missingChunks.isEmpty()) {
+            if (responses.isEmpty() && window.isEmpty() && missingChunks.isEmpty()) {
                 // The next stream must not start within the source's pause.
                 return scheduling.hasReached(nextRequestMs);
             }
             writeResponses();
         }
-        while (window.size() < WINDOW_CHUNK_COUNT && !missingChunks.isEmpty() && pollRateLimits()) {
+        while (canRequestChunk() && pollRateLimits()) {
+            bufferedBytes += missingChunks.element().length();
             window.add(client.readChunk(missingChunks.remove()));
             isNextChunkReserved = false;
         }
         return false;
     }
 
-    private void writeResponses() {
-        List<ByteBuffer> contents = new ArrayList<>();
+    private boolean canRequestChunk() {
+        return !missingChunks.isEmpty()
+                && window.size() < WINDOW_CHUNK_COUNT
+                && window.size() + responses.size() < MAX_JOB_CHUNK_COUNT
+                && bufferedBytes + missingChunks.element().length() <= maxBufferedBytes;
+    }
+
+    private void collectResponses() {
         while (!window.isEmpty() && window.element().poll()) {
             byte[] response = window.remove().getResult();
             int length = response.length - Integer.BYTES;
@@ -71,12 +89,18 @@ final class ChunkStream implements AutoCloseable {
                 throw new TransferException("the source no longer has the checkpoint");
             }
             delayRequests(Math.min(MAX_PAUSE_MS, Bytes.getInt(response, length)));
-            contents.add(ByteBuffer.wrap(response, 0, length));
+            responses.add(ByteBuffer.wrap(response, 0, length));
         }
-        if (contents.isEmpty()) {
+    }
+
+    private void writeResponses() {
+        if (responses.isEmpty()) {
             awaitedRequest = window.peek();
         } else {
-            receiver.writeChunks(contents);
+            // A response of another length than its chunk fails the job, and so the transfer.
+            bufferedBytes -= responses.stream().mapToLong(ByteBuffer::remaining).sum();
+            receiver.writeChunks(List.copyOf(responses));
+            responses.clear();
         }
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.peer.PeerService;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.task.PhaseName;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Both workers have equally slow disks, whose flushes limit the owner's commits and the standby's replay. */
@@ -34,6 +36,23 @@ class SlowDiskStandbyTest extends LoadedFleetTestBase {
         startStandby(ResponseFilter.NONE);
 
         assertThat(waitForStandby(CATCH_UP_TIMEOUT_MS)).isTrue();
+    }
+
+    @Test
+    void smallFilesOfATransferShareBackgroundJobs() {
+        List<Long> responseTimesMs = new ArrayList<>();
+        startStandby((service, response) -> {
+            if (service == PeerService.FILE) {
+                responseTimesMs.add(scheduler.getMonotonicMs());
+            }
+            return response;
+        });
+
+        assertThat(waitForStandby(CATCH_UP_TIMEOUT_MS)).isTrue();
+        assertThat(responseTimesMs).hasSizeGreaterThan(10);
+        assertThat(responseTimesMs.get(responseTimesMs.size() - 1) - responseTimesMs.get(0))
+                .as("duration of the download")
+                .isLessThan(getMaxJobDelayMs());
     }
 
     @Test
