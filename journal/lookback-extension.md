@@ -19,4 +19,6 @@
 
 **Cost.** A first start with `--start-from` reads, and logs, up to twice the IDs. Not timed.
 
+**A deletion in the extension halted the task.** A model tester saw in the code that the extension has no margin while the log start is 0. A test confirmed it: retention's first deletion, after the start was fixed, halted a task that needed none of those records. A margin at offset 0 too would have made every young topic less exact, and any margin can be overtaken. The task now skips half of the remaining extension whenever its position there is lost, and halts only at the lookback itself (`StartPositionTest.deletionInTheExtensionHaltsNoTask`, `deletionInTheLookbackHaltsItsTask`). The IDs that it has already read make no decision worse than a start after the gap would.
+
 **Open.** No bounded read is exact. If an ID recurs every 0.6 windows, every second record is accepted, and only the first one ever written says which. Two topics that differ only in that record, once it is deleted, need opposite answers.

@@ -340,7 +340,16 @@ final class InputQueue implements Handover, AutoCloseable {
         records = FetchedRecords.EMPTY;
         index = 0;
         batchStart = batchEnd;
-        Cursor.Batch batch = pollCursor(cursor);
+        Cursor.Batch batch;
+        try {
+            batch = pollCursor(cursor);
+        } catch (PositionLostException e) {
+            if (e.getDivergence() != null || batchEnd.offset() < 0 || !isLookbackExtension(batchEnd.offset())) {
+                throw e;
+            }
+            skipHalfOfExtension();
+            return false;
+        }
         if (batch != null) {
             records = batch.records();
             batchEnd = batch.next();
@@ -351,6 +360,15 @@ final class InputQueue implements Handover, AutoCloseable {
             }
         }
         return batch != null;
+    }
+
+    /** No result needs the lookback's extension, so a deletion in it halts no task. The skipped offsets are a margin against the next. */
+    private void skipHalfOfExtension() {
+        batchStart = new InputPosition((batchEnd.offset() + lookback.start() + 1) / 2, NO_EPOCH);
+        batchEnd = batchStart;
+        cursor.close();
+        cursor = openCursor();
+        context.wakeup().run();
     }
 
     /** Returns the batch whose records from {@link #getFirstIndex} on are the queue. */

@@ -289,6 +289,37 @@ class StartPositionTest {
     }
 
     @Test
+    void deletionInTheExtensionHaltsNoTask() {
+        deleteOnceTheStartIsFixed(3);
+        run.cluster.append(createPayment("reused", Workload.START_TIME_MS + 100_000));
+        assertOnlyResult("reused", "accepted");
+    }
+
+    @Test
+    void deletionInTheLookbackHaltsItsTask() {
+        deleteOnceTheStartIsFixed(11);
+
+        assertThat(run.readControl().getTask(0).halt()).isNotNull();
+    }
+
+    /** The extension has the offsets 0 to 9, and the lookback the next two. Its first record is a retry of offset 9. */
+    private void deleteOnceTheStartIsFixed(long logStartOffset) {
+        prepareRun(StartPosition.END.withLookback(PaymentSender.WINDOW));
+        for (int index = 0; index < 9; index++) {
+            run.cluster.append(createPayment("old-" + index, Workload.START_TIME_MS));
+        }
+        run.cluster.append(createPayment("reused", Workload.START_TIME_MS));
+        run.cluster.append(createPayment("reused", Workload.START_TIME_MS + 50_000));
+        run.cluster.append(createPayment("other", Workload.START_TIME_MS + 100_000));
+        run.startWorkers();
+        while (run.readControl().getInputStarts().findResolvedStart(PaymentSender.INPUT) == null) {
+            run.runFor(1);
+        }
+        run.environment.getPartition(PaymentSender.INPUT, 0).deleteBefore(logStartOffset);
+        run.runFor(30_000);
+    }
+
+    @Test
     void idThatWasAcceptedAgainInTheLookbackCounts() {
         sendRecurringId(0, 50, 70, 100, 120);
 
