@@ -11,3 +11,5 @@
 | **Ask enough followers** | A successor's acknowledged record is on `min.insync.replicas` replicas, so with 3 and 2, one follower suffices. Two more round trips, not timed |
 
 Offline replicas are not asked, unless they are eligible leaders. The test uses the virtual cluster; a real deposed leader was not tried.
+
+**An input with `min.insync.replicas=1`.** A model tester noted that one unreachable follower then fails its offset lookups, until Kafka fences that follower. That wait is needed. Asking only one follower was tried: with the leader and that follower both stale, the lookup gave an old end (`ProtocolFaultIT#endOffsetWaitsForEveryFollowerThatCanBeTheSuccessor`). Workers already warn of that setting.

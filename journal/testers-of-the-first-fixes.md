@@ -18,10 +18,10 @@ Wrapped keys, low disks, handshake floods and preflight's refusals after their f
 
 ## Leads, from reading only
 
-- `StartSearch.addExtension` keeps no margin while the log start is 0, so retention's first deletion could halt a task.
+- `StartSearch.addExtension` keeps no margin while the log start is 0, so retention's first deletion could halt a task. [Fixed](lookback-extension.md).
 - A cut-over drops the old application's pending erasure request, and `erase` is not refused during its replay.
 - A closing worker's last audit checkpoint is not guarded against a successor's claim.
 - `Importer.sendFiles`: an old refusal can fail a valid resumed import once.
-- With `min.insync.replicas=1` on an input, one unreachable follower can fail its offset lookups.
+- With `min.insync.replicas=1` on an input, one unreachable follower can fail its offset lookups. [That is needed](deposed-leaders.md).
 - `export` does not check `SkippedInput.isPending`.
 - `KeyMoveCheck` reads only 16 tasks. A changed `Partitioning` of a topic that the job writes and reads is in no definition.

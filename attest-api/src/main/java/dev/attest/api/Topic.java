@@ -11,7 +11,12 @@ import org.apache.kafka.common.serialization.Serde;
  * @param hasCustomPartitioner see {@link #withCustomPartitioner}
  */
 public record Topic<K, V>(
-        String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged, boolean hasAnyPartitionCount, boolean hasCustomPartitioner)
+        String name,
+        Serde<K> keySerde,
+        Serde<V> valueSerde,
+        boolean isManaged,
+        boolean hasAnyPartitionCount,
+        boolean hasCustomPartitioner)
         implements Resource {
     public Topic {
         Arguments.checkName("topic", name);

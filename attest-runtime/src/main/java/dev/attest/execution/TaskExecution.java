@@ -108,7 +108,8 @@ final class TaskExecution implements Execution {
                 && scope.getTaskCount() > 1
                 && !binding.topic().isManaged()
                 && !binding.topic().hasAnyPartitionCount()) {
-            resizeGate = new ResizeGate(partitions, scope.getTaskCount(), binding.topic().hasCustomPartitioner(), context);
+            resizeGate = new ResizeGate(
+                    partitions, scope.getTaskCount(), binding.topic().hasCustomPartitioner(), context);
             resizeGates.add(resizeGate);
         }
         OtherHashEvidence otherHash = null;

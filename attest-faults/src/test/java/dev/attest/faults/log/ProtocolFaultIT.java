@@ -199,6 +199,34 @@ class ProtocolFaultIT {
         }
     }
 
+    /** The topic has {@code min.insync.replicas=1}, so the unreachable follower alone can have acknowledged the record. */
+    @Test
+    void endOffsetWaitsForEveryFollowerThatCanBeTheSuccessor() {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster)) {
+            TopicPartition input = fixture.getInput(0);
+            fixture.waitFor(log.append(input, null, new byte[1]));
+            assertThat(fixture.waitFor(log.getHighWatermark(input))).isEqualTo(1);
+            VirtualCluster.View former = cluster.view;
+            cluster.fenceBroker(former.getLeader(0));
+            int successorId = cluster.view.getLeader(0);
+            cluster.silentId = successorId;
+            former.liveIds().stream().filter(id -> id != successorId).forEach(id -> cluster.staleViews.put(id, former));
+
+            var lookup = log.getHighWatermark(input).exceptionally(failure -> -1L);
+            await().during(Duration.ofSeconds(3)).until(() -> lookup.getNow(-1L) != 0);
+
+            cluster.silentId = VirtualCluster.NO_BROKER;
+            cluster.closeConnections();
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> log.getHighWatermark(input)
+                                    .exceptionally(failure -> -1L)
+                                    .join()
+                            == 1);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deposedCoordinatorDoesNotProveThatMarkersAreWritten(boolean isRoutedToDeposedCoordinator) {
