@@ -132,6 +132,10 @@ final class InputQueue implements Handover, AutoCloseable {
         return offset < lookback.end();
     }
 
+    boolean hasUnreadLookback() {
+        return isLookback(Math.max(0, getNextOffset()));
+    }
+
     boolean isLookbackExtension(long offset) {
         return offset < lookback.start();
     }

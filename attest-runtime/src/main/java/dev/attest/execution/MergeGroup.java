@@ -17,6 +17,10 @@ final class MergeGroup {
 
     private final @Nullable ReplayGate replayGate;
     private final PlannedReplay[] plannedReplays;
+
+    /** The {@link #inputs} that have unread records before their start position. */
+    private final List<InputRunner<?, ?>> lookbackInputs;
+
     private @Nullable Predicate<InputRunner<?, ?>> hold;
     private @Nullable PendingAnswerException wait;
     private long waitStartMs;
@@ -28,6 +32,7 @@ final class MergeGroup {
             gates[index] = createGates(inputs.get(index), inputs, allInputs);
         }
         replayGate = ReplayGate.createGate(allInputs);
+        lookbackInputs = new ArrayList<>(inputs);
         List<PlannedReplay> replays = new ArrayList<>();
         for (InputRunner<?, ?> input : allInputs) {
             if (input.getQueue().mayHavePlannedReplay()) {
@@ -84,6 +89,9 @@ final class MergeGroup {
     /** Like {@link #selectInput()}, among the inputs that {@code erasure} does not hold. */
     @Nullable
     InputRunner<?, ?> selectInput(@Nullable ErasurePosition erasure) {
+        if (!lookbackInputs.isEmpty()) {
+            lookbackInputs.removeIf(input -> !input.getQueue().hasUnreadLookback());
+        }
         int earliest = -1;
         for (int index = 0; index < inputs.length; index++) {
             InputRunner<?, ?> input = inputs[index];
@@ -95,8 +103,8 @@ final class MergeGroup {
                 if (!queue.isCaughtUp()) {
                     return null;
                 }
-            } else if ((erasure == null || !erasure.holdsInput(input))
-                    && (hold == null || !hold.test(input))
+            } else if (!isHeld(input, erasure)
+                    && !awaitsLookback(input, erasure)
                     && (earliest < 0
                             || input.getChecks().getMergeTimeMs()
                                     < inputs[earliest].getChecks().getMergeTimeMs())) {
@@ -114,6 +122,25 @@ final class MergeGroup {
             }
         }
         return earliest >= 0 && pollGates(earliest, defersPriority) ? inputs[earliest] : null;
+    }
+
+    private boolean isHeld(InputRunner<?, ?> input, @Nullable ErasurePosition erasure) {
+        return (erasure != null && erasure.holdsInput(input)) || (hold != null && hold.test(input));
+    }
+
+    /**
+     * Returns whether the first record of {@code input} follows the start, and another partition of its topic has a record
+     * before the start that can go now. Whatever their timestamps are, the former can be a retry of the latter.
+     */
+    private boolean awaitsLookback(InputRunner<?, ?> input, @Nullable ErasurePosition erasure) {
+        if (lookbackInputs.isEmpty() || input.getQueue().hasUnreadLookback() || isReplayActive()) {
+            return false;
+        }
+        return lookbackInputs.stream()
+                .anyMatch(other -> other.getTopic().equals(input.getTopic())
+                        && other.getQueue().fill()
+                        && other.getQueue().hasUnreadLookback()
+                        && !isHeld(other, erasure));
     }
 
     /** Returns whether a record of a repartition topic waits for this group, or could. */

@@ -288,6 +288,32 @@ class StartPositionTest {
         assertOnlyResult("reused", "accepted");
     }
 
+    /** The retry has its payment's timestamp, which is below that of the lookback's first record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryInAnAddedPartitionFollowsTheLookback(boolean growsBeforeTheStart) {
+        run = new ChangingJobRun(
+                1,
+                PaymentSender.createApplication(StartPosition.END.withLookback(PaymentSender.WINDOW)),
+                scenario -> scenario.taskCount() == 1);
+        run.cluster.append(createPayment("other", Workload.START_TIME_MS + 2_000));
+        run.cluster.append(createPayment("retried", Workload.START_TIME_MS));
+        if (growsBeforeTheStart) {
+            run.cluster.addPartition(PaymentSender.INPUT);
+        }
+        run.startWorkers();
+        while (run.readControl().getInputStarts().findResolvedStart(PaymentSender.INPUT) == null) {
+            run.runFor(1);
+        }
+        if (!growsBeforeTheStart) {
+            run.cluster.addPartition(PaymentSender.INPUT);
+        }
+        String retry = new TotalsOracle.Payment("merchant", "retried", 1, Workload.START_TIME_MS).formatValue();
+        run.sendRecord(PaymentSender.INPUT, 1, Workload.START_TIME_MS, "merchant", retry);
+
+        assertOnlyResult("retried", "duplicate");
+    }
+
     @Test
     void deletionInTheExtensionHaltsNoTask() {
         deleteOnceTheStartIsFixed(3);
