@@ -10,4 +10,4 @@
 
 **Cost.** After a kill, these commands take 10 s longer. They need Write on the heartbeat topic, also for a dry run.
 
-**Limits.** Except [for `reset`](reset-of-paused-worker.md), a worker that is paused for longer counts as stopped, and so does one while the heartbeat topic is deleted. `attest status` had [the same mistake](status-without-heartbeats.md).
+**Limits.** Except [for `reset`](reset-of-paused-worker.md), a worker that is paused for longer counts as stopped, which those commands tolerate, and so does one while the heartbeat topic is deleted. `attest status` had [the same mistake](status-without-heartbeats.md).

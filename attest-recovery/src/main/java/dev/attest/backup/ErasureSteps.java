@@ -2,7 +2,7 @@ package dev.attest.backup;
 
 import dev.attest.control.ControlReader;
 import dev.attest.control.ErasureCall;
-import dev.attest.execution.InputPhase;
+import dev.attest.execution.HandoverState;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.migration.ApplicationTasks;
@@ -12,9 +12,11 @@ import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.RandomIds;
+import dev.attest.store.InputProgress;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
 
 /** What the commands do for erasures. Every method blocks, and can be repeated after an interruption. */
 public final class ErasureSteps {
@@ -78,13 +80,22 @@ public final class ErasureSteps {
         }
     }
 
-    /** The request would follow the whole replay, and so delete what the subject pays until then. All tasks wait together. */
+    /** The request would follow the whole replay, and so delete what the subject pays until the takeover. */
     private static void requireStartedInput(ChangelogSource source) {
-        if (InputPhase.isAwaitingInput(ApplicationTasks.readLastProgress(source, 0))) {
+        // Either all tasks begin with a handover or none does, but they take over one by one.
+        if (!HandoverState.listInputs(ApplicationTasks.readLastProgress(source, 0))
+                        .isEmpty()
+                && IntStream.range(0, source.getPartitionCount())
+                        .anyMatch(task -> isAwaitingTakeover(ApplicationTasks.readLastProgress(source, task)))) {
             throw new RefusalException(
                     "the application waits for a failover or a cut-over. Erase the subject in the running"
                             + " application, whose erasures a failover and a restore repeat, or here after the cut-over");
         }
+    }
+
+    private static boolean isAwaitingTakeover(InputProgress progress) {
+        return HandoverState.listInputs(progress).stream()
+                .anyMatch(name -> !HandoverState.fromProgress(progress, name).isFinal());
     }
 
     private static String describeWait(ErasureCall call) {

@@ -11,10 +11,17 @@ import java.util.stream.Stream;
  * @param importTopicId the ID of the topic of {@link TaskContent#importOffset}, or empty if it is unknown
  * @param retiredInput the encoded {@link RetiredInput} of task 0, or empty
  * @param erasureCount the number of tombstones in the task's state, or -1 if it is unknown
+ * @param erasedMerchants the encoded {@link ErasedMerchants} of the task's tombstones and ledger
  */
-record ExportNotes(boolean acceptsUnusualJson, String importTopicId, String retiredInput, int erasureCount) {
-    static final ExportNotes NONE = new ExportNotes(false, "", "", -1);
-    static final List<String> COLUMNS = List.of("unusual_json", "import_topic_id", "retired_input", "erasure_count");
+record ExportNotes(
+        boolean acceptsUnusualJson,
+        String importTopicId,
+        String retiredInput,
+        int erasureCount,
+        String erasedMerchants) {
+    static final ExportNotes NONE = new ExportNotes(false, "", "", -1, "");
+    static final List<String> COLUMNS =
+            List.of("unusual_json", "import_topic_id", "retired_input", "erasure_count", "erased_merchants");
 
     static ExportNotes fromRow(NamedCsvRecord row) {
         List<String> values =
@@ -23,11 +30,16 @@ record ExportNotes(boolean acceptsUnusualJson, String importTopicId, String reti
                 Boolean.parseBoolean(values.get(0)),
                 values.get(1),
                 values.get(2),
-                values.get(3).matches("\\d{1,9}") ? Integer.parseInt(values.get(3)) : -1);
+                values.get(3).matches("\\d{1,9}") ? Integer.parseInt(values.get(3)) : -1,
+                values.get(4));
     }
 
     Stream<String> streamValues() {
         return Stream.of(
-                Boolean.toString(acceptsUnusualJson), importTopicId, retiredInput, Integer.toString(erasureCount));
+                Boolean.toString(acceptsUnusualJson),
+                importTopicId,
+                retiredInput,
+                Integer.toString(erasureCount),
+                erasedMerchants);
     }
 }

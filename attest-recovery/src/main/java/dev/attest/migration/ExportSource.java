@@ -6,12 +6,14 @@ import dev.attest.execution.HandoverState;
 import dev.attest.execution.Lookback;
 import dev.attest.execution.PartialErasures;
 import dev.attest.execution.ReplayExpectation;
+import dev.attest.execution.SkippedInput;
 import dev.attest.execution.TaskOrigin;
 import dev.attest.log.InputNames;
 import dev.attest.log.Topics;
 import dev.attest.payments.ImportLedger;
 import dev.attest.payments.InputFormats;
 import dev.attest.payments.Payments;
+import dev.attest.program.Erasure;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.TaskSnapshot;
 import dev.attest.store.InputPosition;
@@ -83,7 +85,7 @@ final class ExportSource {
         return metadata.describeOutput();
     }
 
-    ExportNotes createNotes(InputProgress progress, ImportLedger ledger, int erasureCount) {
+    ExportNotes createNotes(InputProgress progress, ImportLedger ledger, List<Erasure> tombstones) {
         UUID importTopicId = progress.topicIds().getOrDefault(importTopic, pinnedIds.get(importTopic));
         return new ExportNotes(
                 !InputFormats.isStrict(TaskOrigin.predatesLevel5(progress), ledger),
@@ -92,7 +94,10 @@ final class ExportSource {
                         .map(retired -> retired.withReportedOffsets(ImportHistory.readHistory(cluster, applicationId))
                                 .encodeText())
                         .orElse(""),
-                erasureCount);
+                tombstones.size(),
+                new ErasedMerchants(ledger.properties())
+                        .withTombstones(applicationId, tombstones)
+                        .encodeText());
     }
 
     long getImportOffset(InputProgress progress) {
@@ -117,6 +122,11 @@ final class ExportSource {
         names.removeIf(name -> !pinnedIds.containsKey(InputNames.getTopic(name)));
         if (PartialErasures.isPending(progress)) {
             throw new IllegalStateException("Task " + partition + " has not finished an erasure. Export once it has");
+        }
+        if (SkippedInput.isPending(progress)) {
+            throw new IllegalStateException(
+                    "Task " + partition
+                            + " has not passed the mirrored payments that its totals already include. Export once it has caught up");
         }
         if (Lookback.isPending(progress)) {
             throw new IllegalStateException("Task " + partition

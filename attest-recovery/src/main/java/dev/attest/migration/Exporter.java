@@ -161,9 +161,7 @@ public final class Exporter {
             });
             CommittedState state = program.openCommittedState(snapshot.getReader(), commit);
             notes = evidence.createNotes(
-                    progress,
-                    Payments.readImportLedger(state),
-                    ErasureTombstones.listTombstones(snapshot.getReader()).size());
+                    progress, Payments.readImportLedger(state), ErasureTombstones.listTombstones(snapshot.getReader()));
             MerchantTotal.scanTotals(state)
                     .forEach(row -> writeTotal(totals, row, RestoredTotal.fromState(state, partition, row)));
         }

@@ -76,23 +76,23 @@ public final class ImportSession implements AutoCloseable {
         return progress.getPartitionCount();
     }
 
-    /**
-     * Returns once the workers have committed all batches that {@code sender} has passed to {@link #sendBatch}.
-     *
-     * @return for each partition, the offset after the opening marker
-     */
-    public long[] runImport(long importId, Jobs.Job sender) throws IOException, InterruptedException {
-        return runImport(importId, Map.of(), sender);
+    /** Returns, for each partition, the offset after this session's last confirmed record. */
+    long[] getEndOffsets() {
+        return IntStream.range(0, getPartitionCount())
+                .mapToLong(progress::getEndOffset)
+                .toArray();
+    }
+
+    /** Returns once the workers have committed all batches that {@code sender} has passed to {@link #sendBatch}. */
+    public void runImport(long importId, Jobs.Job sender) throws IOException, InterruptedException {
+        runImport(importId, Map.of(), sender);
     }
 
     /** Like {@link #runImport(long, Jobs.Job)}. The ledgers have {@code properties} whenever the import is open. */
-    long[] runImport(long importId, Map<String, String> properties, Jobs.Job sender)
+    void runImport(long importId, Map<String, String> properties, Jobs.Job sender)
             throws IOException, InterruptedException {
         sendProperties(properties);
         broadcastMarker(ImportMarker.createOpening(importId, progress.getClock().getEpochMs()));
-        long[] startOffsets = IntStream.range(0, getPartitionCount())
-                .mapToLong(progress::getEndOffset)
-                .toArray();
         try {
             progress.waitUntilApplied("This run has sent no rows");
             sender.run();
@@ -103,7 +103,6 @@ public final class ImportSession implements AutoCloseable {
             sendProperties(ImportReceipts.clearProperties(properties.keySet()));
         }
         progress.waitUntilApplied("All rows are in topic " + topic);
-        return startOffsets;
     }
 
     /** Sends the closing marker of another run. */

@@ -27,6 +27,7 @@ public final class ImportWriter implements RowDecoder.Router {
     private int firstIndex = -1;
 
     private boolean isRestorePending;
+    private ErasedMerchants erasedMerchants = ErasedMerchants.NONE;
 
     /**
      * @param partitionerMismatch why rows without a partition field must be refused, or null
@@ -84,6 +85,16 @@ public final class ImportWriter implements RowDecoder.Router {
 
     ImportWriter setRestorePending(boolean isPending) {
         isRestorePending = isPending;
+        return this;
+    }
+
+    @Override
+    public boolean isErased(byte[] merchant) {
+        return erasedMerchants.hasMerchant(merchant);
+    }
+
+    ImportWriter setErasedMerchants(ErasedMerchants merchants) {
+        erasedMerchants = merchants;
         return this;
     }
 

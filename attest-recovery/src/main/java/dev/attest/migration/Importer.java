@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -188,12 +189,9 @@ public final class Importer {
             TopicView input, @Nullable Restore restore, @Nullable String mismatch, boolean mayAwaitCutover)
             throws IOException, InterruptedException {
         List<ResumePoint> resumePoints = new ArrayList<>();
-        boolean isResumed = false;
         for (Path file : files) {
-            ResumePoint resumePoint = new ResumePoint(
-                    request.progressDirectory(), file, tasks.getImportTopic().id() + "/" + request.partitioner());
-            resumePoints.add(resumePoint);
-            isResumed |= resumePoint.readRowCount() > 0;
+            resumePoints.add(new ResumePoint(
+                    request.progressDirectory(), file, tasks.getImportTopic().id() + "/" + request.partitioner()));
         }
         int writerCount = Math.min(request.threadCount(), files.size());
         long importId = computeImportId();
@@ -202,7 +200,11 @@ public final class Importer {
             sendUnfinishedReceipts(importId, /* isCutoverPending= */ true);
         }
         Map<String, String> owners = mayAwaitCutover ? Map.of() : ImportOwners.createProperties(importId, files);
-        long[] startOffsets = session.runImport(importId, owners, () -> {
+        session.runImport(importId, owners, () -> {
+            long[] endOffsets = session.getEndOffsets();
+            for (ResumePoint resumePoint : resumePoints) {
+                resumePoint.beginRun(endOffsets);
+            }
             TaskPhases phases = new TaskPhases(input, tasks.readProgress());
             requireNoReplay(phases);
             if (!mayAwaitCutover) {
@@ -211,15 +213,17 @@ public final class Importer {
             if (phases.isAnyHeld()) {
                 sendKeyChecksums();
             }
-            boolean isRestorePending = phases.isAnyHeld()
-                    && !phases.hasAnyStarted()
-                    && (restore != null || new RestoreState(tasks.readProperties()).hasBackup());
             if (restore != null) {
                 restore.sendPreamble();
             }
+            SortedMap<String, String> properties = tasks.readProperties();
+            boolean isRestorePending =
+                    phases.isAnyHeld() && !phases.hasAnyStarted() && new RestoreState(properties).hasBackup();
+            ErasedMerchants erasedMerchants = new ErasedMerchants(properties);
             Supplier<ImportWriter> writers =
                     () -> new ImportWriter(session, request.partitioner(), mismatch, writerCount)
-                            .setRestorePending(isRestorePending);
+                            .setRestorePending(isRestorePending)
+                            .setErasedMerchants(erasedMerchants);
             Jobs.runJobs(FileImport.createJobs(resumePoints, writers, filesWithTotals, output), writerCount);
         });
         for (ResumePoint resumePoint : resumePoints) {
@@ -230,8 +234,7 @@ public final class Importer {
             resumePoint.delete();
         }
         List<ImportLedger> ledgers = tasks.readLedgers();
-        // A task can have refused a batch of the run that this one resumes.
-        requireAppliedRows(ledgers, isResumed ? new long[startOffsets.length] : startOffsets);
+        requireAppliedRows(ledgers, resumePoints);
         if (restore != null) {
             restore.sendReceipts(output);
         }
@@ -280,10 +283,11 @@ public final class Importer {
                         + ", so these rows would overtake payments. Repeat 'attest cutover' with its first positions, and import these files once it has exited with 0");
     }
 
-    /** Throws if a task has refused a batch at or after its element of {@code startOffsets}. */
-    private void requireAppliedRows(List<ImportLedger> ledgers, long[] startOffsets) {
+    /** Throws if a task has refused a batch of this run, or of one that it resumes. */
+    private void requireAppliedRows(List<ImportLedger> ledgers, List<ResumePoint> resumePoints) {
         List<String> refusals = IntStream.range(0, ledgers.size())
-                .filter(task -> ledgers.get(task).refusedOffset() >= startOffsets[task])
+                .filter(task -> resumePoints.stream()
+                        .anyMatch(point -> ledgers.get(task).refusedOffset() >= point.getStartOffset(task)))
                 .mapToObj(task -> "In task " + task + ", " + ledgers.get(task).refusal())
                 .toList();
         if (!refusals.isEmpty()) {

@@ -2,6 +2,7 @@ package dev.attest.migration;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
+import dev.attest.control.Erasures;
 import dev.attest.execution.HandoverState;
 import dev.attest.log.InputNames;
 import dev.attest.log.Log;
@@ -45,6 +46,12 @@ final class LaterErasures {
     private final Map<Integer, RestoreState.SourceTask> exported;
     private final List<ControlRecord.CommittedErasure> copies = new ArrayList<>();
 
+    /** The properties of the {@link ErasedMerchants}, which a backup of release 0.4.0 does not list. */
+    private final Map<String, String> earlierErasures = new TreeMap<>();
+
+    /** The applications with a request that some task has not applied. */
+    private final Set<String> unfinishedIds = new TreeSet<>();
+
     /** The applications with an erasure that cannot be repeated. */
     private final Set<String> unrepeatedIds = new TreeSet<>();
 
@@ -67,6 +74,9 @@ final class LaterErasures {
         for (String id : ids) {
             applications.findMetadata(id).ifPresent(metadata -> {
                 int taskCount = metadata.getTaskCount(id);
+                if (hasUnfinishedRequest(metadata.control().getErasures(), taskCount)) {
+                    unfinishedIds.add(id);
+                }
                 for (int task = 0; task < taskCount; task++) {
                     var tombstones =
                             metadata.control().getErasures().getTombstones(task).values();
@@ -80,6 +90,13 @@ final class LaterErasures {
                 }
             });
         }
+    }
+
+    private static boolean hasUnfinishedRequest(Erasures erasures, int taskCount) {
+        return erasures.listRequests().stream()
+                .anyMatch(request -> IntStream.range(0, taskCount)
+                        .anyMatch(task -> !erasures.isReported(task, request.id())
+                                && !erasures.getTombstones(task).containsKey(request.id())));
     }
 
     /** Returns whether the commits or the consumer group of {@code id} count a tombstone that its control topic has lost. Blocks. */
@@ -132,6 +149,7 @@ final class LaterErasures {
                     || source.topicId().isEmpty()
                     || source.topicId().equals(topicId);
             if (isComparable && distance < 0) {
+                addEarlierErasure(id, tombstone);
                 return;
             }
             isOfExportedTopic &= isComparable;
@@ -139,6 +157,7 @@ final class LaterErasures {
             isOfInput &= topicId.equals(input.id().toString());
         }
         if (isOfExportedTopic && precedesAddedPartition(task, taskCount, positions)) {
+            addEarlierErasure(id, tombstone);
             return;
         }
         if (isOfInput) {
@@ -150,6 +169,11 @@ final class LaterErasures {
         } else if (isOfExportedTopic || tombstone.streamTimeMs() >= getMinStreamTimeMs()) {
             unrepeatedIds.add(id);
         }
+    }
+
+    private void addEarlierErasure(String id, Erasure tombstone) {
+        earlierErasures.putAll(
+                ErasedMerchants.NONE.withTombstones(id, List.of(tombstone)).getProperties());
     }
 
     /** Returns whether the backup reflects records of a partition of {@code task} that was added after the erasure. */
@@ -203,17 +227,25 @@ final class LaterErasures {
     /** Describes the erasures that {@link #copyTombstones} omits. Blocks. */
     Optional<String> describeUnrepeated() {
         ids.stream().filter(this::hasUnlistedErasure).forEach(unrepeatedIds::add);
-        return Optional.of(unrepeatedIds)
-                .filter(names -> !names.isEmpty())
-                .map(
-                        names -> "Application " + String.join(" and ", names)
-                                + " can have erased a merchant after the backup, whose total would return. Export again. Or restore this"
-                                + " backup into a new application at feature level 5 that waits with --await-cutover, and erase nothing"
-                                + " until its cut-over ends. On a copy of the input, or if its control topic was lost, only 'attest erase' after the cut-over repeats it");
+        List<String> causes = new ArrayList<>();
+        if (!unrepeatedIds.isEmpty()) {
+            causes.add(
+                    "Application " + String.join(" and ", unrepeatedIds)
+                            + " can have erased a merchant after the backup, whose total would return. Export again. Or restore this"
+                            + " backup into a new application at feature level 5 that waits with --await-cutover, and erase nothing"
+                            + " until its cut-over ends. On a copy of the input, or if its control topic was lost, only 'attest erase' after the cut-over repeats it");
+        }
+        if (!unfinishedIds.isEmpty()) {
+            causes.add("Application " + String.join(" and ", unfinishedIds)
+                    + " has not finished an erasure, so that merchant's total can stay. Let its workers finish it, if they can still run."
+                    + " Otherwise restore with --await-cutover, and repeat 'attest erase' after the cut-over");
+        }
+        return causes.isEmpty() ? Optional.empty() : Optional.of(String.join(". ", causes));
     }
 
     /** Returns once each task knows the tombstones, also those of an interrupted command. */
     void copyTombstones() {
+        tasks.getSession().sendProperties(earlierErasures);
         tasks.appendToControl(copies);
         int[] counts = IntStream.range(0, phases.commits().size())
                 .map(task -> (int) Stream.concat(

@@ -24,6 +24,9 @@ final class Restore {
     private final Map<String, String> openingProperties;
     private final List<HandoverState> handovers;
 
+    /** The properties of the backup's {@link ErasedMerchants}. */
+    private final Map<String, String> erasedMerchants = new TreeMap<>();
+
     /** Whether the replay after the backup must reject unusual JSON, as the backup's application has. */
     private final boolean isStrict;
 
@@ -37,6 +40,10 @@ final class Restore {
         state = new RestoreState(tasks.readProperties());
         checkApplication(backup, tasks.readMetadata());
         backup.positions().forEach(state::addTask);
+        backup.positions()
+                .forEach(position -> erasedMerchants.putAll(
+                        ErasedMerchants.decodeText(position.getNotes().erasedMerchants())
+                                .getProperties()));
         if (backup.positions().isEmpty()) {
             // This entry still tells a backup of export version 1 from a later one.
             state.addTask(new SnapshotPosition(-1, 0, 0, "", null));
@@ -131,6 +138,7 @@ final class Restore {
             findLatestStreamTimeMs()
                     .ifPresent(timeMs -> properties.put(RestoreState.STREAM_TIME_PREFIX + timeMs, RestoreState.TRUE));
         }
+        properties.putAll(erasedMerchants);
         session.sendProperties(properties);
         retiredInput.ifPresent(retired -> session.sendRequest(0, retired.createRequest()));
         long[] timesMs = backup.computeStreamTimes(session.getPartitionCount());

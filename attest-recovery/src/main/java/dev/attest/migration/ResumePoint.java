@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -21,6 +23,9 @@ final class ResumePoint {
     private final String fileVersion;
     private final Path path;
     private final String prefix;
+
+    /** The offset of each partition of the import topic before the file's first row. Empty if that is unknown. */
+    private long[] startOffsets = {};
 
     /** @param destination identifies the topic and the partitioner */
     ResumePoint(Path directory, Path file, String destination) throws IOException {
@@ -48,20 +53,43 @@ final class ResumePoint {
         return "size=" + Files.size(file) + " modified=" + Files.getLastModifiedTime(file);
     }
 
+    /** Precedes the rows of a run, which follow {@code endOffsets}. A resumed file keeps the offsets of its first run. */
+    void beginRun(long[] endOffsets) throws IOException {
+        long[] numbers = readNumbers();
+        startOffsets = numbers[0] > 0 ? Arrays.copyOfRange(numbers, 1, numbers.length) : endOffsets;
+    }
+
+    /** Returns an offset of {@code partition} that no row of the file precedes. */
+    long getStartOffset(int partition) {
+        return partition < startOffsets.length ? startOffsets[partition] : 0;
+    }
+
     long readRowCount() throws IOException {
+        return readNumbers()[0];
+    }
+
+    /** Returns the row count, and then the start offsets, which release 0.4.0 has not written. */
+    private long[] readNumbers() throws IOException {
         try {
             String content = Files.readString(path, StandardCharsets.ISO_8859_1);
             return content.startsWith(prefix)
-                    ? Long.parseLong(content.substring(prefix.length()).strip())
-                    : 0;
+                    ? Arrays.stream(content.substring(prefix.length()).strip().split(" ", -1))
+                            .mapToLong(Long::parseLong)
+                            .toArray()
+                    : new long[1];
         } catch (NoSuchFileException | NumberFormatException e) {
-            return 0;
+            return new long[1];
         }
     }
 
     void writeRowCount(long rowCount) throws IOException {
         Path temporary = path.resolveSibling(UUID.randomUUID() + ".import-progress.tmp");
-        Files.writeString(temporary, prefix + rowCount + "\n");
+        Files.writeString(
+                temporary,
+                prefix + rowCount
+                        + Arrays.stream(startOffsets)
+                                .mapToObj(offset -> " " + offset)
+                                .collect(Collectors.joining()) + "\n");
         Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
     }
 

@@ -26,6 +26,11 @@ final class RowDecoder {
         default boolean isRestorePending() {
             return false;
         }
+
+        /** Returns whether {@code merchant} was erased before a restored backup. The tasks know only later erasures. */
+        default boolean isErased(byte[] merchant) {
+            return false;
+        }
     }
 
     /** The format of {@code attest export}, whose values are exact, however unusual. */
@@ -92,6 +97,10 @@ final class RowDecoder {
             if (isBackupRow(row)) {
                 RestoredTotal restored = decodeRestoredTotal(row, total);
                 router.selectBatch(merchant, partition).addRestoredTotal(merchant, currency, restored);
+            } else if (router.isErased(merchant)) {
+                throw new InvalidRowException(
+                        "this is a total of an erased merchant, which could undo the erasure. Remove the rows of"
+                                + " erased merchants, and run the import again. Send a new opening balance as a payment");
             } else if (row.containsKey(Field.IN_TOTAL)) {
                 boolean isInTotal = decodeBoolean(row, Field.IN_TOTAL);
                 router.selectBatch(merchant, partition).addStatedTotal(merchant, currency, total, isInTotal);

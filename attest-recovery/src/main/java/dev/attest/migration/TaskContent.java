@@ -91,7 +91,7 @@ record TaskContent(
                 "",
                 importOffset,
                 fingerprint,
-                new ExportNotes(notes.acceptsUnusualJson(), notes.importTopicId(), "", -1));
+                new ExportNotes(notes.acceptsUnusualJson(), notes.importTopicId(), "", -1, ""));
     }
 
     Stream<Object> streamValues() {

@@ -27,7 +27,7 @@ class RestoreStateTest {
                 "b".repeat(64),
                 offset / 1_000,
                 (offset - 1) + ":b966836840f66e31",
-                new ExportNotes(false, "", "", 1_000));
+                new ExportNotes(false, "", "", 1_000, ""));
         return new SnapshotPosition(partition, offset, 0, "Eh9XXlUDSyS715qO60df6w", content);
     }
 

@@ -11,6 +11,9 @@ import dev.attest.control.ControlWriter;
 import dev.attest.faults.KnownBug;
 import dev.attest.objectstore.ObjectContent;
 import dev.attest.objectstore.ObjectStore;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.Payments;
+import dev.attest.payments.Total;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
@@ -306,6 +309,36 @@ class FailoverErasureTest extends RegionTestBase {
         sendPayments(run.source, 1, "EUR");
         var results = run.source.readRecords(Region.OUTPUT, 0);
         assertThat(new String(results.get(results.size() - 1).value(), UTF_8)).contains("\"total_minor\":1,");
+    }
+
+    /** The task has imported a dump, and can have begun its replay. A request would follow every payment until the takeover. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureIsRefusedUntilTheTakeover(boolean isReplaying) {
+        startRegions(1);
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal("acme".getBytes(UTF_8), "EUR".getBytes(UTF_8), new Total(100, 1));
+        if (isReplaying) {
+            batch.addHandover(0, 0, /* isFinal= */ false, 0);
+        }
+        appendImport(batch);
+
+        assertThatThrownBy(() -> ErasureSteps.eraseSubject(
+                        run.target.createProcess(), "acme".getBytes(UTF_8), Duration.ofSeconds(5)))
+                .hasMessageContaining("waits for a failover or a cut-over");
+
+        batch.clear();
+        batch.addHandover(0, 0, /* isFinal= */ true, 0);
+        appendImport(batch);
+        assertThat(ErasureSteps.eraseSubject(run.target.createProcess(), "acme".getBytes(UTF_8), Duration.ofMinutes(1)))
+                .hasSize(1);
+    }
+
+    private void appendImport(ImportBatch batch) {
+        run.target
+                .getCluster()
+                .append(new ProducerRecord<>(Payments.IMPORTS.resolveName("app"), 0, 0L, null, batch.toByteArray()));
+        run.runFor(5_000);
     }
 
     @Test

@@ -3,23 +3,27 @@ package dev.attest.faults.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.MigrationFixture.Job;
 import dev.attest.log.PublishedOffset;
+import dev.attest.log.Topics;
 import dev.attest.migration.CutoverRequest;
 import dev.attest.migration.Importer;
 import dev.attest.migration.Reset;
 import dev.attest.migration.RetiredInput;
 import dev.attest.migration.Risk;
 import dev.attest.payments.Payments;
+import dev.attest.program.Erasure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -452,21 +456,100 @@ class RestoreSimulationTest {
         assertThat(fixture.readResults("output", 2).get(1)).contains("\"total_minor\":1,");
     }
 
-    @Test
-    @KnownBug("the import of an erased merchant")
-    void erasureBeforeTheBackupStillRefusesImports() {
+    /** The backup has the merchant's total of one later payment. */
+    private void exportAfterAnErasure() {
         old = fixture.new Job("old", "input", "output", 1, false);
         sendPayment("first", 100, START_MS);
         assertThat(fixture.readResults("output", 1)).hasSize(1);
         old.eraseMerchant("m");
+        sendPayment("second", 10, START_MS);
+        assertThat(fixture.readResults("output", 2)).hasSize(2);
         backup = old.exportState();
         old.killWorker();
+    }
+
+    @Test
+    void erasureBeforeTheBackupStillRefusesImports() {
+        exportAfterAnErasure();
+        Job next = restoreBackup("new", "output");
+        cutOver(next, null);
+        assertRefusal(() -> importTotal(next), "line 2", "erased merchant");
+        sendPayment("next", 1, START_MS);
+        assertThat(fixture.readResults("output", 3).get(2)).contains("\"total_minor\":11,");
+
+        backup = next.exportState();
+        next.killWorker();
+        Job moved = fixture.new Job("moved", "second-input", "second-output", 3, true);
+        moved.importBackup(backup);
+        assertRefusal(() -> importTotal(moved), "erased merchant");
+    }
+
+    /** An export of release 0.4.0 lacks those columns. */
+    @Test
+    void erasureThatTheBackupDoesNotListRefusesImportsAfterTheCutover() throws IOException {
+        exportAfterAnErasure();
+        Files.writeString(
+                backup, Files.readString(backup).replace("erasure_count,erased_merchants", "ignored,omitted"));
         Job next = restoreBackup("new", "output");
         cutOver(next, null);
 
-        assertThat(catchThrowable(() -> importTotal(next)))
-                .as("the import of an erased merchant")
-                .isNotNull();
+        assertRefusal(() -> importTotal(next), "erased merchant");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unfinishedErasureOfTheOldApplicationIsFinishedOrAccepted(boolean canOldWorkerRun) {
+        exportFirstPayment();
+        old.killWorker();
+        var unused = new ControlWriter(
+                        fixture.cluster.connect(), Topics.createInternal("old").getControl())
+                .append(new ControlRecord.ErasureRequest(
+                        Erasure.createRequest(new UUID(1, 1), Erasure.hashSubject("old", "m".getBytes(UTF_8)))));
+        Job next = restoreBackup("new", "output");
+        assertRefusal(() -> cutOver(next, null), "has not finished an erasure", "--accept-missing-erasures");
+
+        if (canOldWorkerRun) {
+            old.restartWorker(MigrationFixture.WINDOW);
+            fixture.scheduler.runFor(30_000);
+            cutOver(next, null);
+        } else {
+            cutOver(next, null, Risk.MISSING_ERASURES);
+            next.eraseMerchant("m");
+        }
+        sendPayment("next", 1, START_MS);
+
+        assertThat(fixture.readResults("output", 2).get(1)).contains("\"total_minor\":1,");
+    }
+
+    /** The first run of the IDs ends at a file that is then corrected. */
+    @Test
+    void resumedImportIgnoresTheRefusalOfAnEarlierImport() {
+        exportFirstPayment();
+        old.eraseMerchant("m");
+        assertFailure(() -> importTotal(old), "erased merchant");
+        Path valid = writeIds("m,a," + START_MS).get(0);
+        assertRefusal(
+                () -> old.importFiles(List.of(valid, writeIds("m,b,yesterday").get(0))), "line 2");
+
+        old.importFiles(List.of(valid, writeIds("m,b," + START_MS).get(0)));
+
+        sendPayment("a", 1, START_MS);
+        assertThat(fixture.readResults("output", 2).get(1)).contains("duplicate");
+    }
+
+    @Test
+    void resumedImportReportsTheRefusalOfItsFirstRun() {
+        old = fixture.new Job("old", "input", "output", 1, false);
+        sendPayment("first", 100, START_MS);
+        sendPayment("later", 100, START_MS + 20 * PERIOD_MS);
+        assertThat(fixture.readResults("output", 2)).hasSize(2);
+        old.restartWorker(MigrationFixture.WINDOW.multipliedBy(10));
+        fixture.scheduler.runFor(30_000);
+        Path expired = writeIds("m,a," + START_MS).get(0);
+        assertRefusal(
+                () -> old.importFiles(List.of(expired, writeIds("m,b,yesterday").get(0))), "line 2");
+
+        assertFailure(() -> old.importFiles(List.of(expired)), "were not added");
     }
 
     /** The erasure has the backup's offset in the task's own partition. The second one makes the command consider it. */

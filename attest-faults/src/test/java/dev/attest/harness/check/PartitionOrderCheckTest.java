@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.check.PartitioningModel;
-import dev.attest.faults.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,14 +18,15 @@ class PartitionOrderCheckTest {
     private static final long START_TIME_MS = 1_700_000_000_000L;
     private static final long HOUR_MS = 3_600_000;
 
-    private static ConsumerRecord<byte[], byte[]> createRecord(
-            int partition, long offset, int inputPartition, String value) {
+    private TimestampType timestampType = TimestampType.LOG_APPEND_TIME;
+
+    private ConsumerRecord<byte[], byte[]> createRecord(int partition, long offset, int inputPartition, String value) {
         return new ConsumerRecord<>(
                 "topic",
                 partition,
                 offset,
                 START_TIME_MS + inputPartition * HOUR_MS,
-                TimestampType.LOG_APPEND_TIME,
+                timestampType,
                 0,
                 0,
                 "shop".getBytes(UTF_8),
@@ -36,7 +36,7 @@ class PartitionOrderCheckTest {
     }
 
     /** The results have the totals of a task that processes the input partitions in the order of {@code partitions}. */
-    private static CheckReport checkResults(int... partitions) {
+    private CheckReport checkResults(int... partitions) {
         PaymentModel model = new PaymentModel(
                 Duration.ofDays(7), new PartitioningModel("any", 0, 1), (merchant, id) -> false, merchant -> null);
         TaskChecker checker = new TaskChecker(0, 1, model, new AcceptedMerchants("any", 1), Map.of());
@@ -63,10 +63,16 @@ class PartitionOrderCheckTest {
     }
 
     @Test
-    @KnownBug("violations of the order between partitions")
     void reportsAResultThatOvertakesAnEarlierPaymentOfAnotherPartition() {
         assertThat(checkResults(1, 0).violationCount())
                 .as("violations of the order between partitions")
                 .isPositive();
+    }
+
+    @Test
+    void acceptsALatePaymentWithAProducersTimestamp() {
+        timestampType = TimestampType.CREATE_TIME;
+
+        assertThat(checkResults(1, 0).violationCount()).isZero();
     }
 }

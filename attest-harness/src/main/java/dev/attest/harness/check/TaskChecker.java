@@ -41,7 +41,7 @@ public final class TaskChecker {
     /** The inputs below {@code offset} were visible at {@code timeMs}. */
     private record VisibleEnd(long offset, long timeMs) {}
 
-    private record PendingInput(PaymentModel.Input input, long readMs) {}
+    private record PendingInput(PaymentModel.Input input, boolean isAppendTime, long readMs) {}
 
     /** One input partition. */
     private static final class Source {
@@ -68,6 +68,7 @@ public final class TaskChecker {
     private final Map<Integer, Source> sources = new TreeMap<>();
     private final Deque<Entry> actual = new ArrayDeque<>();
     private final List<Violation> violations = new ArrayList<>();
+    private final AppendOrder appendOrder = new AppendOrder();
     private long violationCount;
     private long acceptedCount;
     private long duplicateCount;
@@ -93,7 +94,8 @@ public final class TaskChecker {
     /** Adds the next committed inputs of {@code partition}, which are all those below offset {@code position}. */
     public void addInputs(int partition, List<ConsumerRecord<byte[], byte[]>> records, long position, long nowMs) {
         List<PendingInput> inputs = new ArrayList<>(records.size());
-        records.forEach(record -> inputs.add(new PendingInput(new PaymentModel.Input(record), nowMs)));
+        records.forEach(record -> inputs.add(new PendingInput(
+                new PaymentModel.Input(record), record.timestampType() == TimestampType.LOG_APPEND_TIME, nowMs)));
         synchronized (this) {
             Source source = getSource(partition);
             source.pending.addAll(inputs);
@@ -256,6 +258,11 @@ public final class TaskChecker {
                     ? required.readMs()
                     : Math.min(required.readMs(), visibleEnds.getFirst().timeMs());
             waits.recordWait(task, visibleMs, required.timestampMs(), found.readMs());
+        }
+        if (pending.isAppendTime() && sources.size() > 1) {
+            appendOrder
+                    .addInput(input)
+                    .ifPresent(detail -> addViolation(Kind.REORDERED, input.partition(), input.offset(), detail));
         }
         if (!required.result().equals(found.result())
                 || !Arrays.equals(required.key(), found.key())
