@@ -94,7 +94,8 @@ final class ContextChecks {
                         task,
                         /* isAccepted= */ false,
                         "its snapshot precedes the start position of " + start.topic()
-                                + ", so it also processes the mirrored records before that position"));
+                                + ", so it also processes the mirrored records before that position. Repeat any erasure since that"
+                                + " snapshot, because one that found no entry of its subject has left no tombstone"));
     }
 
     /** Returns the stages that the job has had at or after {@code commit}, or ever if that is null, and no longer has. */

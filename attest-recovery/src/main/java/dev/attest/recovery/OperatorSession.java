@@ -14,6 +14,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.ControlView;
 import dev.attest.control.Logged;
+import dev.attest.control.PendingHistory;
 import dev.attest.control.Roster;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
@@ -259,7 +260,8 @@ final class OperatorSession implements AutoCloseable {
     InputProgress addTimeline(InputProgress progress, CommitHeader source) {
         return log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)
                         || progress.findField(Timeline.FIELD) != null
-                ? progress.withField(Timeline.FIELD, barrier.startTimeline(source))
+                ? PendingHistory.saveField(progress, source, log.getControl())
+                        .withField(Timeline.FIELD, barrier.startTimeline(source))
                 : progress;
     }
 

@@ -7,6 +7,7 @@ import dev.attest.control.ControlRecord.InputStart;
 import dev.attest.control.ControlView;
 import dev.attest.control.Definition;
 import dev.attest.control.DefinitionHistory;
+import dev.attest.control.PendingHistory;
 import dev.attest.control.StateDefinitions;
 import dev.attest.log.InputNames;
 import dev.attest.plan.Loss;
@@ -155,13 +156,15 @@ final class StateContext {
         return new DefinitionHistory(latest.history.definitions(), withStarts.history.starts());
     }
 
-    /** Returns the definitions up to the state's commit, each time with later ones that the store has confirmed. */
+    /** Returns the definitions up to the state's commit, each time with later ones that it or the store has confirmed. */
     private Stream<Candidate> streamCandidates(Copy state) {
         if (ControlAttributes.countDefinitions(state.commit()) == 0) {
             return Stream.empty();
         }
         DefinitionHistory committed = StateDefinitions.parseHistory(state.commit());
-        List<Candidate> later = streamContexts(state)
+        Stream<Candidate> pending =
+                Stream.ofNullable(PendingHistory.findHistory(state.commit())).map(own -> new Candidate(own, -1));
+        Stream<Candidate> confirmed = streamContexts(state)
                 .map(context -> new Candidate(
                         context.isIntent()
                                         && !hasWorkers(context.history())
@@ -169,7 +172,8 @@ final class StateContext {
                                                 || !context.history().isPrefixOf(committed))
                                 ? removeLast(context.history())
                                 : context.history(),
-                        context.replacedChangelogs().size()))
+                        context.replacedChangelogs().size()));
+        List<Candidate> later = Stream.concat(pending, confirmed)
                 .filter(candidate -> committed == null
                         ? state.getDefinitions()
                                 .isCoveredBy(candidate.history.definitions().get(0))

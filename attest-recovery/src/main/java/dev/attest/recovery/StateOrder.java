@@ -159,15 +159,31 @@ final class StateOrder {
             // Two commits with one number are a fork, which only another client can have written.
             case ANCESTOR -> isSamePoint() ? Order.UNKNOWN : Order.EARLIER;
             case DESCENDANT -> Order.LATER;
-            case UNRELATED -> Order.UNKNOWN;
+            case UNRELATED -> compareChangelogs();
             // Offsets of the control topic can be reused, so they do not replace ancestors that no longer meet.
             case UNKNOWN ->
                 hasEqualProgress
                                 && diskSource.timeline().isPresent()
                                 && loggedSource.timeline().isPresent()
-                        ? Order.UNKNOWN
+                        ? compareChangelogs()
                         : compareWithoutTimelines();
         };
+    }
+
+    /** A restore abandons the later commits of the changelog that it replaces, and a disk can have kept those. */
+    private Order compareChangelogs() {
+        Set<UUID> replacedIds = log.getControl().getReplacedChangelogs();
+        UUID latestId =
+                Reseed.getIdsBeforeHalt(log, partition).apply(log.getTopics().getChangelog());
+        if (latestId == null || replacedIds.contains(latestId)) {
+            return Order.UNKNOWN;
+        }
+        if (diskSource.changelogId().equals(latestId) && replacedIds.contains(loggedSource.changelogId())) {
+            return Order.LATER;
+        }
+        return loggedSource.changelogId().equals(latestId) && replacedIds.contains(diskSource.changelogId())
+                ? Order.EARLIER
+                : Order.UNKNOWN;
     }
 
     private boolean isSamePoint() {

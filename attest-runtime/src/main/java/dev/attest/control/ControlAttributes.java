@@ -45,7 +45,7 @@ public final class ControlAttributes {
         } else {
             attributes.put(DEFINITIONS_ATTRIBUTE, formatPrefix(claimOffset) + encodedDefinitions);
         }
-        return progress.withAttributes(attributes);
+        return PendingHistory.removeField(progress).withAttributes(attributes);
     }
 
     private static String formatPrefix(long claimOffset) {

@@ -160,7 +160,7 @@ record LifeOperator(
                 runCommand("restore", (process, recovery) -> region.restoreTasks(process, recovery, isFailover));
                 region.selectedChangelogId = null;
                 return;
-            } catch (IllegalStateException e) {
+            } catch (RefusalException e) {
                 String refusal = String.valueOf(e.getMessage());
                 if (!isFailover && refusal.contains("--source-stopped") && !region.heldInputs.isEmpty()) {
                     noteWayOn("the failover again, because this region has no snapshot", refusal);
@@ -189,7 +189,7 @@ record LifeOperator(
 
     void followUpRecovery() {
         if (region.fleet.hasStall(Stall.Cause.FAILED_RECORD)) {
-            if (!job.getModel().mayLackResults() || !skipMirroredResults()) {
+            if (region.failoverCount == 0 || !job.getModel().mayLackResults() || !skipMirroredResults()) {
                 throw new AssertionError("a record has failed: " + region.describeProblems());
             }
         } else if (region.refusals.isEmpty()) {

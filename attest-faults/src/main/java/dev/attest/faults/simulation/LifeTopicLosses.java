@@ -78,8 +78,6 @@ record LifeTopicLosses(LifeRun run, LifeFailovers failovers) {
 
     /** {@code recover} ends before any worker starts, and before a replay is compared. */
     private void endRecovery() {
-        // A lost control topic before the next commit is a known issue.
-        run.recorder.note("life: avoided: a further loss before the recovered tasks run", "");
         run.stopLoad();
         IntStream.range(0, run.taskCount)
                 .forEach(task ->

@@ -2,9 +2,7 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LifeSimulationTest {
@@ -35,25 +33,5 @@ class LifeSimulationTest {
                         "life: excused repeats",
                         "command: restore",
                         "crash with a running task");
-    }
-
-    @Test
-    @KnownBug("seeds with a wrong result")
-    void severalRecoveriesGiveNoWrongResult() {
-        assertThat(selectFailingSeeds(210676)).as("seeds with a wrong result").isEmpty();
-    }
-
-    @Test
-    @KnownBug("seeds without a way on")
-    void severalRecoveriesLeaveAWayOn() {
-        assertThat(selectFailingSeeds(202982)).as("seeds without a way on").isEmpty();
-    }
-
-    private static long[] selectFailingSeeds(long... seeds) {
-        return LongStream.of(seeds)
-                .filter(seed -> !Campaign.runCampaign("--life", "--first-seed=" + seed, "--seeds=1")
-                        .failures()
-                        .isEmpty())
-                .toArray();
     }
 }

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -273,7 +274,6 @@ class StateContextTest {
     }
 
     @Test
-    @KnownBug("the count after two losses")
     void startPositionSurvivesALostControlTopicDirectlyAfterARecovery() {
         first.sendRecords(VersionedRegion.SECOND_INPUT, 100);
         first.runVersion();
@@ -705,6 +705,27 @@ class StateContextTest {
                 .anyMatch(description -> description.contains("precedes the start position of refunds"));
     }
 
+    @Test
+    @KnownBug("the count of an erased key")
+    void failoverSkipsTheRecordsOfAnErasedKeyBeforeALaterStartPosition() {
+        first.sendRecords(VersionedRegion.SECOND_INPUT, 100);
+        first.startWorker();
+        first.runFor(45_000);
+        failWrites(key -> key.endsWith(".run") || key.endsWith(".manifest"));
+        first.startWorker(SECOND_INPUT_FROM_END);
+        eraseKey(first);
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT, SECOND_INPUT);
+        new SimulatedMirror(first.region.getCluster(), second.region.getCluster())
+                .copyRecords(new TopicPartition(VersionedRegion.SECOND_INPUT, 0), Long.MAX_VALUE);
+        copyTopics(second);
+
+        assertThat(describeLosses(second.restore(/* isFailover= */ true), Loss.Kind.INCOMPLETE_STATE))
+                .anyMatch(description -> description.contains("Repeat any erasure"));
+
+        assertThat(second.processRecord()).as("the count of an erased key").isEqualTo("[1]");
+    }
+
     /** Fails over to a region that gets no snapshot. */
     private VersionedRegion failOverWithoutSnapshots(VersionedRegion.Feature... features) {
         takeLastSnapshot();
@@ -746,6 +767,32 @@ class StateContextTest {
         second.restore(/* isFailover= */ true);
 
         assertThat(second.processRecord()).isEqualTo("[13]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskOfAReplacedChangelogPrecedesTheRestoredState(boolean isReplacedDiskFirst) {
+        first.runVersion();
+        takeLastSnapshot();
+        first.processRecord();
+        first.stopWorker();
+        StateDisk replacedDisk = first.machine.getDisk().copy(1);
+        loseEverything();
+        restoreCompleteState();
+        first.runFor(5_000);
+        first.loseChangelog();
+        StateDisk restoredDisk = first.machine.getDisk().copy(2);
+
+        for (StateDisk disk :
+                isReplacedDiskFirst ? List.of(replacedDisk, restoredDisk) : List.of(restoredDisk, replacedDisk)) {
+            first.machine.replaceDisk(disk);
+            assertThat(first.runCommand(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY)))
+                    .isEmpty();
+        }
+        first.runCommand(Recovery::resumeTasks);
+        first.startWorker();
+
+        assertThat(first.processRecord()).isEqualTo("[12]");
     }
 
     @Test

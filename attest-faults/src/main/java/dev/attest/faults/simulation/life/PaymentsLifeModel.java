@@ -140,10 +140,7 @@ public final class PaymentsLifeModel extends LifeModel {
                     ? getVersion() > 0
                     : kind == Loss.Kind.MISSING_IMPORTS && hasDoubtedImport();
         }
-        // A replay decides otherwise only for a retry: if imported IDs have changed stream time, or its ID has had a
-        // shorter window.
-        boolean hasImportedId = imports.values().stream()
-                .anyMatch(imported -> !imported.row.isTotal() && getTask(imported.row.merchant()) == task);
+        // A replay decides otherwise only for the retry of an ID that was imported, or has had a shorter window.
         Map<List<String>, Integer> firstNumbers = new HashMap<>();
         imports.forEach((id, imported) -> firstNumbers.put(id, imported.firstNumber));
         for (SentRecord record : getRecords()) {
@@ -151,7 +148,7 @@ public final class PaymentsLifeModel extends LifeModel {
             Integer firstNumber = firstNumbers.putIfAbsent(id, record.number());
             if (firstNumber != null && getTask(record.key()) == task && isNamed.test(record.number())) {
                 boolean hasShorterWindow = getMinWindowSeconds(firstNumber) < maxWindowsSeconds.get(getVersion());
-                if (hasShorterWindow || hasImportedId) {
+                if (hasShorterWindow || imports.containsKey(id)) {
                     excusedIds.add(new ExcusedId(
                             record.key(), record.id(), listResults(task).size()));
                 }
