@@ -107,7 +107,8 @@ public interface Log extends AutoCloseable {
 
     /**
      * Returns a lower bound of the offset of the first committed record whose timestamp is at least {@code timestampMs}.
-     * It can be that of an aborted record, or of a transaction marker, which has the broker's time.
+     * It can be that of an aborted record, or of a transaction marker, which has the broker's time. An empty result does not
+     * prove that there is no such record, because Kafka searches only one segment.
      */
     CompletableFuture<OptionalLong> findOffsetForTime(TopicPartition partition, long timestampMs);
 

@@ -10,6 +10,7 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.PartitionCheck;
 import dev.attest.api.TaskContext;
+import dev.attest.api.TransientException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
     private final InputFormats formats;
     private final SeenIds seenIds;
+    private final boolean needsAllEarlierIds;
     private final KeyValueStore<ByteSlice, ByteSlice> totals;
     private final IntFunction<ResultOutput> outputFactory;
     private final Map<Integer, ResultOutput> outputsByPartition = new HashMap<>();
@@ -40,7 +42,13 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
     private ResultOutput results;
 
     /** {@code outputFactory} gives the output for the results of one input partition. */
-    PaymentProcessor(TaskContext task, InputFormats formats, SeenIds seenIds, IntFunction<ResultOutput> outputFactory) {
+    PaymentProcessor(
+            TaskContext task,
+            InputFormats formats,
+            SeenIds seenIds,
+            boolean needsAllEarlierIds,
+            IntFunction<ResultOutput> outputFactory) {
+        this.needsAllEarlierIds = needsAllEarlierIds;
         this.task = task;
         this.formats = formats;
         this.seenIds = seenIds;
@@ -120,11 +128,20 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
         beginRecord(record.getPartition(), record.getTimestampMs());
         byte[] merchant = record.getKey();
         byte[] id = findPaymentId(record);
-        if (merchant != null
-                && id != null
-                && partitionCheck.findExpectedPartition(merchant, hasTotal).isEmpty()) {
+        if (merchant == null || id == null) {
+            return;
+        }
+        OptionalInt expectedPartition = partitionCheck.findExpectedPartition(merchant, hasTotal);
+        if (expectedPartition.isEmpty()) {
             partitionCheck.addKey(merchant);
             var unused = seenIds.add(merchant, id);
+        } else if (needsAllEarlierIds) {
+            throw new TransientException(
+                    "the payment precedes the start, and the partitioner now puts its merchant in partition "
+                            + expectedPartition.getAsInt()
+                            + ", whose task would accept its retry. If the input has grown to a multiple since,"
+                            + " run 'attest reset', and start with the former partition count as task.count. To accept that such IDs do"
+                            + " not count, restart the workers with --earlier-ids retained");
         }
     }
 

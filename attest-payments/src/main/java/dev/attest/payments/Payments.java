@@ -100,6 +100,7 @@ public final class Payments {
                                 task,
                                 formats,
                                 new SeenIds(task, seenIds),
+                                /* needsAllEarlierIds= */ !start.allowsDeletedRecords(),
                                 partition -> new ResultOutput(
                                         task,
                                         partition,

@@ -40,18 +40,13 @@ record TailSearch(DamagedLog log, TopicPartition partition, OffsetRange range, R
     /** Returns the ends of the first two matches. None ends before the first record with the tail's highest timestamp. */
     private List<Long> findMatches() {
         List<Long> endOffsets = new ArrayList<>();
-        OptionalLong anchor = tail.maxTimestampMs() < 0
-                ? OptionalLong.of(range.start())
-                : log.waitForResult(
-                        "an offset of " + partition + " by its timestamp",
-                        log.getSource().getLog().findOffsetForTime(partition, tail.maxTimestampMs()));
-        if (anchor.isEmpty() || anchor.getAsLong() >= range.end()) {
+        long anchorOffset = findAnchorOffset();
+        if (anchorOffset >= range.end()) {
             return endOffsets;
         }
         int count = tail.hashes().size();
         Deque<HashedRecord> window = new ArrayDeque<>();
-        try (RecordScanner scanner =
-                new RecordScanner(log, partition, findScanStart(anchor.getAsLong()), range.end())) {
+        try (RecordScanner scanner = new RecordScanner(log, partition, findScanStart(anchorOffset), range.end())) {
             while (endOffsets.size() < 2 && scanner.advance()) {
                 HashedRecord record = hashRecord(scanner);
                 window.addLast(record);
@@ -66,23 +61,43 @@ record TailSearch(DamagedLog log, TopicPartition partition, OffsetRange range, R
         return endOffsets;
     }
 
+    /** An empty lookup proves nothing, so the last records' timestamp then gives a lower bound, or else the start of the range. */
+    private long findAnchorOffset() {
+        return findOffsetForTime(tail.maxTimestampMs())
+                .orElseGet(() -> findOffsetForTime(Math.min(
+                                tail.maxTimestampMs(), readTail(range.end()).maxTimestampMs()))
+                        .orElse(range.start()));
+    }
+
+    private OptionalLong findOffsetForTime(long timestampMs) {
+        return timestampMs < 0
+                ? OptionalLong.of(range.start())
+                : log.waitForResult(
+                        "an offset of " + partition + " by its timestamp",
+                        log.getSource().getLog().findOffsetForTime(partition, timestampMs));
+    }
+
     /** Returns an offset from which {@code anchorOffset} has as many predecessors as a tail has records. */
     private long findScanStart(long anchorOffset) {
+        return Math.max(range.start(), readTail(anchorOffset).startOffset());
+    }
+
+    private RecordTail readTail(long endOffset) {
         AtomicReference<@Nullable RecordTail> earlier = new AtomicReference<>();
         try (LogReader reader = log.getSource().getLog().openReader(LogReader.Purpose.INPUT);
                 TailReader tailReader = new TailReader(
                         log.getSource().getLog(),
                         reader,
                         partition,
-                        anchorOffset,
+                        endOffset,
                         tail.hashes().size(),
                         log.getScheduling())) {
-            log.waitUntil("the records before offset " + anchorOffset + " of " + partition, () -> {
+            log.waitUntil("the records before offset " + endOffset + " of " + partition, () -> {
                 earlier.set(tailReader.pollTail());
                 return earlier.get() != null;
             });
         }
-        return Math.max(range.start(), Objects.requireNonNull(earlier.get()).startOffset());
+        return Objects.requireNonNull(earlier.get());
     }
 
     /** Handles a tail without predecessors, and a mirror that lacks its first records, as after retention. */

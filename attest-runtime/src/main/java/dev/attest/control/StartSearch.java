@@ -85,15 +85,29 @@ final class StartSearch {
      */
     private CompletableFuture<FoundRecord> findFirstRecord(long timeMs, long endOffset) {
         AtomicLong lastTimestampMs = new AtomicLong();
-        return log.findOffsetForTime(partition, timeMs)
+        return findLowerBound(timeMs, endOffset)
                 .thenCompose(bound -> scans.findFirst(
-                        partition,
-                        new OffsetRange(Math.min(bound.orElse(endOffset), endOffset), endOffset),
-                        timestampMs -> {
+                        partition, new OffsetRange(Math.min(bound, endOffset), endOffset), timestampMs -> {
                             lastTimestampMs.set(timestampMs);
                             return timestampMs >= timeMs;
                         }))
                 .thenApply(offset -> new FoundRecord(offset.orElse(endOffset), lastTimestampMs.get()));
+    }
+
+    /**
+     * An empty lookup proves nothing, but any answer for a lower timestamp is a lower bound too. That of the last records keeps
+     * the scan short ({@code journal/empty-timestamp-lookup.md}).
+     */
+    private CompletableFuture<Long> findLowerBound(long timeMs, long endOffset) {
+        return log.findOffsetForTime(partition, timeMs)
+                .thenCompose(bound -> bound.isPresent()
+                        ? CompletableFuture.completedFuture(bound)
+                        : sampleTimestamps(endOffset)
+                                .thenCompose(sample -> log.findOffsetForTime(
+                                        partition, Math.max(0, Math.min(timeMs, sample.getMax())))))
+                .thenCompose(bound -> bound.isPresent()
+                        ? CompletableFuture.completedFuture(bound.getAsLong())
+                        : log.getOffsets(partition).thenApply(OffsetRange::start));
     }
 
     /** The lookback is event time, so it counts from the last records' timestamps if these are below {@code maxTimeMs}. */

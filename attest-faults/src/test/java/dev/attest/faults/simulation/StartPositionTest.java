@@ -15,6 +15,7 @@ import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.payments.InputFormats;
 import dev.attest.payments.Payments;
+import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.time.Duration;
 import java.time.Instant;
@@ -312,6 +313,67 @@ class StartPositionTest {
         run.sendRecord(PaymentSender.INPUT, 1, Workload.START_TIME_MS, "merchant", retry);
 
         assertOnlyResult("retried", "duplicate");
+    }
+
+    /** The lookup fails for the start's timestamp alone, or also for that of the last record. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60_000})
+    void emptyTimestampLookupSkipsNoPayment(long segmentLeadMs) {
+        prepareRun(StartPosition.atTimestamp(Instant.ofEpochMilli(Workload.START_TIME_MS)));
+        run.cluster.append(createPayment("earlier", Workload.START_TIME_MS - 1));
+        run.cluster.append(createPayment("later", Workload.START_TIME_MS + 1));
+        run.environment.getPartition(PaymentSender.INPUT, 0).failLookupsUpTo(Workload.START_TIME_MS + segmentLeadMs);
+        run.startWorkers();
+
+        assertOnlyResult("later", "accepted");
+    }
+
+    @Test
+    void emptyTimestampLookupDoesNotShortenTheLookback() {
+        prepareRun(StartPosition.END.withLookback(PaymentSender.WINDOW));
+        run.cluster.append(createPayment("expired", Workload.START_TIME_MS - 200_000));
+        run.cluster.append(createPayment("retried", Workload.START_TIME_MS));
+        run.environment.getPartition(PaymentSender.INPUT, 0).failLookupsUpTo(Workload.START_TIME_MS - 1);
+        run.startWorkers();
+        run.runFor(30_000);
+        run.cluster.append(createPayment("retried", Workload.START_TIME_MS));
+
+        assertOnlyResult("retried", "duplicate");
+    }
+
+    @Test
+    void merchantThatHasMovedWithinTheLookbackNeedsAcceptance() {
+        run = new ChangingJobRun(1, createMurmur2Payments(StartPosition.END.withLookback(PaymentSender.WINDOW)));
+        int task = Partitioner.MURMUR2.selectPartition("merchant".getBytes(UTF_8), run.taskCount);
+        int formerTask = (task + 1) % run.taskCount;
+        String payment = new TotalsOracle.Payment("merchant", "id", 1, 0).formatValue();
+        run.sendRecord(PaymentSender.INPUT, formerTask, Workload.START_TIME_MS, "merchant", payment);
+        run.startWorkers();
+        run.runFor(30_000);
+
+        assertThat(run.getFleet().listProcesses())
+                .flatMap(process -> process.getStatus().report().copies())
+                .filteredOn(copy -> copy.phase() == PhaseName.HALTED)
+                .singleElement()
+                .asString()
+                .contains("--earlier-ids retained", "task.count");
+
+        run.deploy(createMurmur2Payments(StartPosition.END.withRetainedLookback(PaymentSender.WINDOW)), () -> {});
+        run.sendRecord(PaymentSender.INPUT, formerTask, Workload.START_TIME_MS, "merchant", "invalid");
+        run.waitUntil(
+                "the next result",
+                () -> !run.readValues(PaymentSender.OUTPUT, formerTask).isEmpty());
+    }
+
+    private static Application createMurmur2Payments(StartPosition start) {
+        return Payments.createApplication(
+                PaymentSender.INPUT,
+                PaymentSender.OUTPUT,
+                PaymentSender.WINDOW,
+                Partitioner.MURMUR2,
+                false,
+                InputFormats.PLAIN,
+                start);
     }
 
     @Test

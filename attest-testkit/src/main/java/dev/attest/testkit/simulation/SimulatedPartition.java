@@ -94,6 +94,7 @@ public final class SimulatedPartition {
     private final NavigableMap<Integer, Long> epochStartOffsets = new TreeMap<>();
     private List<Runnable> waiters = new ArrayList<>();
     private long startOffset;
+    private long emptySegmentTimestampMs = Long.MIN_VALUE;
     private long endOffset;
     private long compactedEndOffset;
     private int leaderEpoch;
@@ -161,8 +162,19 @@ public final class SimulatedPartition {
         return listRecords(offset, Long.MAX_VALUE, entry -> true);
     }
 
+    /**
+     * Makes lookups up to {@code timestampMs} find nothing. Kafka answers so if an early segment has that largest timestamp, but
+     * no retained record with it.
+     */
+    public void failLookupsUpTo(long timestampMs) {
+        emptySegmentTimestampMs = timestampMs;
+    }
+
     /** As in Kafka, aborted records match too, and so do markers, with the time of their append. */
     OptionalLong findOffsetForTime(long timestampMs) {
+        if (timestampMs <= emptySegmentTimestampMs) {
+            return OptionalLong.empty();
+        }
         long epochOffsetMs = scheduler.getEpochMs() - scheduler.getMonotonicMs();
         return entries.subList(findIndex(getOffsets().start()), entries.size()).stream()
                 .filter(entry -> timestampMs
