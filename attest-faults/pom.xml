@@ -11,6 +11,7 @@
 
   <properties>
     <excluded.tags>large</excluded.tags>
+    <integration.heap>1g</integration.heap>
   </properties>
 
   <dependencies>
@@ -188,7 +189,7 @@
           </environmentVariables>
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>integration</runOrderStatisticsFileChecksum>
-          <argLine>-Xmx1g</argLine>
+          <argLine>-Xmx${integration.heap}</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <!-- On two cores, one fork runs every class. -->
           <forkedProcessTimeoutInSeconds>28800</forkedProcessTimeoutInSeconds>
@@ -206,6 +207,18 @@
   </build>
 
   <profiles>
+    <!-- The checker of FleetChaosIT keeps every payment on the heap. -->
+    <profile>
+      <id>fleet</id>
+      <activation>
+        <property>
+          <name>chaos.fleet</name>
+        </property>
+      </activation>
+      <properties>
+        <integration.heap>8g</integration.heap>
+      </properties>
+    </profile>
     <!-- Adds the classes that are marked @Large. -->
     <profile>
       <id>large</id>
