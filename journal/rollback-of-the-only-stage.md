@@ -1,11 +1,18 @@
-# The rollback of the only stage changed an unrelated join
+# A backlog was late after the rollback of a job's only stage
 
-**Found by** an independent tester. After the rollback, a `MERGED` stream joined later rows and saw a later stream time.
+**Found by** a model tester, who rolled back an added global table during a backlog. The backlog joined later rows of another table, and was late for its windows.
 
-**Cause.** The stream had waited at depth 1 while the table ran ahead at depth 0. The version without a stage ignored the [replaced rows](store-shared-by-depths.md), and continued from the time of depth 0.
+**Cause.** A version without stages has one stream time and no row versions, so it needs all merged sources and tables to be in step. Tables were held behind the merged sources only if those shared no store with a stage, and the reader of a global table shares one. Other merged sources could run ahead of it too, and it of them.
 
-**Fix.** It continues from the time of depth 1 if sources waited there, and reads the replaced rows until its time has reached that of depth 0. Windows that a depth has closed stay closed.
+**Fix.** Tables and operators with merged sources wait for the earlier backlog of every other such operator. That changes the time of no call.
 
-**Test.** `StageBacklogTest#mergedSourceKeepsItsRowsAndItsTimeWhenTheOnlyStageIsRolledBack`.
+| Exception | Why |
+| --- | --- |
+| An operator on which the watermark of such a source depends | It would advance by one call for each watermark. It writes the stage, whose removal stops all operators at one time if it has records |
+| A task that starts with a pending handover | The handover holds the watermarks back, and can need any further record |
 
-**Cost.** One more read for each access to the table, until the task next starts.
+**A stall beside it.** Reading the hold showed that it compared a source's head, while the source waits for its table up to its call's time. An added stream with a backlog runs at its operator's later time, so it and its table waited for each other forever. The hold now compares the call's time.
+
+**Tests.** `AddedStepsTest`: two rollbacks, and `addedStreamWithABacklogJoinsAnAddedTable`.
+
+**Cost.** While a source waits for a global table's watermark, the task's other merged sources and tables wait with it.

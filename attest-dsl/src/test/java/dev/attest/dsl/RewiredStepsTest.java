@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
@@ -290,20 +292,43 @@ class RewiredStepsTest {
         KTable<String, String> rows = job.table(OTHER);
         job.stream(INPUT)
                 .repartition("stage")
-                .leftJoin("joined", rows, (value, row) -> 1L)
+                .join("joined", rows, (value, row) -> Long.parseLong(row))
                 .to(OUTPUT);
         if (writesUpdates) {
-            rows.toStream().mapValues(row -> 1L).to(MIDDLE);
+            rows.toStream().mapValues(row -> Long.parseLong(row)).to(MIDDLE);
         }
-        return job.toApplicationBuilder();
+        return job.toApplicationBuilder().setMaxDelay(ofHours(10));
     }
 
-    @Test
-    void tableThatWouldLoseItsVersionsIsRefused() {
+    /** The table is 100 rows ahead of the stage's records, because the input of one task is idle. */
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "true true", "true false", "true false true"})
+    void waitingRecordsJoinTheRowsOfTheirTimeWhenTheTableGetsASuccessor(String versions) {
         start(defineTableJoin(false));
-        driver.send(OTHER, "key", "row", START_MS);
+        LongConsumer sendMinute = minute -> {
+            driver.send(OTHER, "key", Long.toString(minute), START_MS + 60_000 * minute);
+            driver.sendToPartition(INPUT, 0, "key", "", START_MS + 60_000 * minute + 1);
+        };
+        LongStream.range(0, 100).forEach(sendMinute);
+        assertThat(driver.readOutput(OUTPUT)).isEmpty();
 
-        assertThatThrownBy(() -> deploy(defineTableJoin(true))).hasMessageContaining("would lose its earlier rows");
+        long idleTimeMs = START_MS;
+        for (String writesUpdates : versions.split(" ", -1)) {
+            deploy(defineTableJoin(Boolean.parseBoolean(writesUpdates)));
+            idleTimeMs += ofMinutes(20).toMillis();
+            driver.sendToPartition(INPUT, 1, "no row", "", idleTimeMs);
+        }
+        LongStream.range(100, 110).forEach(sendMinute);
+        driver.setWallClock(Instant.ofEpochMilli(END_MS).plus(ofHours(11)));
+
+        assertThat(driver.readOutput(OUTPUT))
+                .map(InputRecord::getValue)
+                .isEqualTo(LongStream.range(0, 110).boxed().toList());
+        if (versions.endsWith("true")) {
+            assertThat(driver.readOutput(MIDDLE))
+                    .map(InputRecord::getValue)
+                    .isEqualTo(LongStream.range(100, 110).boxed().toList());
+        }
     }
 
     /** In 0.4.0, the merge had no stage, and its windows did not combine. */

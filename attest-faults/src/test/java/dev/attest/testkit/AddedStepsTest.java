@@ -11,10 +11,12 @@ import dev.attest.api.Topic;
 import dev.attest.dsl.KStream;
 import dev.attest.dsl.StreamsBuilder;
 import dev.attest.dsl.TimeWindows;
-import dev.attest.faults.KnownBug;
+import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new version adds steps beside a backlog, or is rolled back. */
 class AddedStepsTest {
@@ -84,7 +86,6 @@ class AddedStepsTest {
     }
 
     @Test
-    @KnownBug("the row after the rollback")
     void backlogJoinsTheRowOfItsTimeAfterTheRollbackOfAGlobalTable() {
         SimulatedJob job = new SimulatedJob(defineJoin(false), 1);
         job.sendRecord(ROWS, 0, "key", "old", START_MS);
@@ -93,6 +94,46 @@ class AddedStepsTest {
         job.stopWorker();
         job.sendRecord(INPUT, 0, "key", "", START_MS + 1_000);
         job.sendRecord(ROWS, 0, "key", "new", START_MS + ofHours(2).toMillis());
+        rollBackDuringBacklog(job, defineJoin(false));
+
+        assertThat(job.readValues(OUTPUT))
+                .singleElement()
+                .as("the row after the rollback")
+                .isEqualTo("old");
+    }
+
+    private static Application defineCounts(Topic<String, String> joinedTopic, boolean hasGlobalTable) {
+        StreamsBuilder job = new StreamsBuilder();
+        for (Topic<String, String> topic : List.of(INPUT, OTHER)) {
+            KStream<String, String> stream = job.stream(topic);
+            if (hasGlobalTable && topic.equals(joinedTopic)) {
+                stream = stream.leftJoin("rate", job.globalTable(ROWS), (key, value) -> key, (value, row) -> value);
+            }
+            stream.windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ZERO))
+                    .count(topic.name() + "-counts")
+                    .toStream((key, window, count) -> key + "=" + count)
+                    .to(OUTPUT);
+        }
+        return job.build();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backlogIsNotLateAfterTheRollbackOfAGlobalTable(boolean isBacklogJoined) {
+        Topic<String, String> joinedTopic = isBacklogJoined ? INPUT : OTHER;
+        SimulatedJob job = new SimulatedJob(defineCounts(joinedTopic, false), 1);
+        job.restartWorker();
+        job.deployVersion(defineCounts(joinedTopic, true));
+        job.stopWorker();
+        job.sendRecord(INPUT, 0, "backlog", "", START_MS);
+        job.sendRecord(OTHER, 0, "ahead", "", START_MS + ofHours(2).toMillis());
+        rollBackDuringBacklog(job, defineCounts(joinedTopic, false));
+
+        assertThat(job.readValues(OUTPUT)).containsExactly("backlog=1");
+    }
+
+    /** The current version runs while {@link #INPUT} is unavailable. */
+    private static void rollBackDuringBacklog(SimulatedJob job, Application former) {
         var backlog = job.cluster.getPartition(new TopicPartition(INPUT.name(), 0));
         backlog.beginOutage();
         job.startWorker();
@@ -100,12 +141,31 @@ class AddedStepsTest {
         job.stopWorker();
         backlog.endOutage();
 
-        job.deployVersion(defineJoin(false));
+        job.deployVersion(former);
         job.scheduler.runFor(120_000);
+    }
 
-        assertThat(job.readValues(OUTPUT))
-                .singleElement()
-                .as("the row after the rollback")
-                .isEqualTo("old");
+    private static Application defineLookup(boolean hasLookup) {
+        StreamsBuilder job = new StreamsBuilder();
+        job.stream(OTHER).repartition("stage").deduplicate("seen", value -> value, Serdes.String(), ofHours(1)).to(SUMS);
+        if (hasLookup) {
+            job.stream(INPUT).leftJoin("row", job.table(ROWS), (value, row) -> "row " + row).to(OUTPUT);
+        }
+        return job.build();
+    }
+
+    /** The added stream runs at the time of the other one, which the table must reach although it is ahead of the backlog. */
+    @Test
+    void addedStreamWithABacklogJoinsAnAddedTable() {
+        SimulatedJob job = new SimulatedJob(defineLookup(true), 1);
+        job.sendRecord(OTHER, 0, "key", "", START_MS + 3_000);
+        job.sendRecord(ROWS, 0, "key", "old", START_MS);
+        job.sendRecord(INPUT, 0, "key", "", START_MS + 1_000);
+        job.sendRecord(ROWS, 0, "key", "new", START_MS + 2_000);
+        job.deployVersion(defineLookup(false));
+
+        job.deployVersion(defineLookup(true));
+
+        assertThat(job.readValues(OUTPUT)).containsExactly("row old");
     }
 }

@@ -186,6 +186,29 @@ class CompactedRowTest {
     }
 
     @Test
+    void recordThatATableHasOvertakenHaltsAfterTheTableHasBecomeCustom() {
+        deployment.deploy(stopAfterFirstJoin(Job.ORDERED_STAGE), 0);
+        removeRowOfAWaitingRecord();
+        Route fetch = new Route(Route.Kind.FETCH, new TopicPartition(STAGE.resolveName(TestDriver.APPLICATION_ID), 0));
+        deployment.restartWorker(0, buildJoin(Job.ORDERED_STAGE));
+        deployment.getWorker(0).getLog().getConnection().setRoutesDown(fetch::equals);
+        deployment.settle();
+        assertThat(deployment.readControl().getTask(0).halt()).isNull();
+
+        deployment.deploy(
+                createBuilder()
+                        .addInput(ROWS, Processors.declareTable(CompactedRowTest::storeRows))
+                        .addInput(INPUT, Processors.forward(STAGE))
+                        .addRepartition(STAGE, CompactedRowTest::joinRows)
+                        .requireDeterminism(Duration.ofMillis(1))
+                        .build(),
+                0);
+
+        assertThat(readResults()).containsExactly("1");
+        assertThat(readHalt()).contains("rows-0", "--skip-results");
+    }
+
+    @Test
     void callThatUsesAnotherStoreThanACustomTableCausesNoHalt() {
         var counts = KeyValueSpec.of("counts", Serdes.String(), Serdes.String());
         Application application = createBuilder()

@@ -26,7 +26,6 @@ final class SemanticsCheck {
                         own.outputRoutes().keySet().stream().map(topic -> findOutputConflict(agreed, next, topic)),
                         own.stageFormats().keySet().stream()
                                 .map(stage -> findStageConflict(agreed.semantics(), own, stage)),
-                        own.tables().stream().map(table -> findVersionConflict(agreed.semantics(), own, table)),
                         own.deferredWindows().stream()
                                 .filter(name -> agreed.semantics() == null
                                         && agreed.stores().containsKey(name))
@@ -72,20 +71,6 @@ final class SemanticsCheck {
                 : ("stage %s has the format \"%s\", but this worker's is \"%s\". Give the stage another name and drop the former one,"
                                 + " which empties it")
                         .formatted(stage, former, format);
-    }
-
-    private static @Nullable String findVersionConflict(
-            @Nullable Semantics agreed, Semantics own, Semantics.Table table) {
-        return agreed != null
-                        && own.hasOrderedStages()
-                        && agreed.tables().contains(table)
-                        && agreed.versionedTables().contains(table.store())
-                        && !own.versionedTables().contains(table.store())
-                ? ("table '%s' can be ahead of the records that join it, and this worker would lose its earlier rows, because it"
-                                + " processes the table's updates. First deploy a version that drops topic %s and that store, or read"
-                                + " the updates in another application")
-                        .formatted(table.store(), table.topic())
-                : null;
     }
 
     /** Returns, by source topic, a store whose keys that topic's producers place in one definition, and a stage in the other. */

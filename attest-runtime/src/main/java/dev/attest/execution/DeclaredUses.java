@@ -100,6 +100,7 @@ final class DeclaredUses implements AccessScope.UseListener {
             throw ProcessingException.createRefusal(cycle);
         }
         declared.assumeWriters(caller -> completeNodes.contains(caller.getNode()));
+        declared.holdBehindSourcesWithStages();
         callers.sources.forEach(source -> source.setTimedByEmission(declared.isTimedByEmission(source)));
         callers.bindClocks(declared);
         return declared;

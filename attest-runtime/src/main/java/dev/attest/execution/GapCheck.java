@@ -5,10 +5,12 @@ import dev.attest.log.FetchedRecords;
 import dev.attest.log.InputGaps;
 import dev.attest.log.PositionLostException;
 import dev.attest.program.EventTimeState;
+import dev.attest.program.OrderKey;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,9 @@ final class GapCheck {
 
     private @Nullable SourceCaller source;
 
+    /** For a {@code declareTable} source of a job with ordered stages, the key of the current call. */
+    private @Nullable Supplier<OrderKey> callKey;
+
     GapCheck(InputRunner<?, ?> input, TaskScope scope) {
         this.input = input;
         this.scope = scope;
@@ -61,6 +66,10 @@ final class GapCheck {
     void setVersions(VersionedTable table, SourceCaller tableSource) {
         versions = table;
         source = tableSource;
+    }
+
+    void setCallKey(Supplier<OrderKey> value) {
+        callKey = value;
     }
 
     /** Precedes each call of a job, because the Serdes cannot run inside one. */
@@ -128,6 +137,11 @@ final class GapCheck {
             return false;
         }
         boolean isUnprocessed = position < gaps.getEndOffset();
+        if (!isUnprocessed && callKey != null) {
+            // Only a version that has materialized the table has recorded these times.
+            long timeMs = callKey.get().time().ms();
+            return gaps.getEndTimeMs() > 0 && timeMs >= gaps.getStartTimeMs(0) && timeMs <= gaps.getEndTimeMs();
+        }
         boolean isBehind = versions != null && versions.isCallBehind();
         if (!isUnprocessed && !(isBehind && getCallTimeMs() <= gaps.getEndTimeMs())) {
             return false;

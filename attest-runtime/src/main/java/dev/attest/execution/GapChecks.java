@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.api.KeyValueSpec;
 import dev.attest.log.InputGaps;
+import dev.attest.program.OrderKey;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link GapCheck} of each table input of a task to the calls that use its stores. */
@@ -60,6 +62,13 @@ final class GapChecks implements AccessScope.StoreListener {
         checks.stream()
                 .filter(check -> source.listRunners().contains(check.getInput()))
                 .forEach(check -> check.setVersions(versions, source));
+    }
+
+    /** Makes the check of a {@code declareTable} source cover the calls that it has overtaken as a {@code materialize} source. */
+    void setOrder(SourceCaller source, Supplier<OrderKey> callKey) {
+        customChecks.stream()
+                .filter(check -> source.listRunners().contains(check.getInput()))
+                .forEach(check -> check.setCallKey(callKey));
     }
 
     /** Precedes the call of the first record of {@code input}, or of a handler if that is null. */

@@ -2,6 +2,8 @@ package dev.attest.execution;
 
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.StoreSpec;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
@@ -82,32 +84,40 @@ final class LogicalTimeOrder implements CallOrder {
         scope.getAccess().setUseListener(uses);
         scope.setStageHeaders(sender);
         bindStores();
+        callers.sources.forEach(source -> parts.tables().getGapChecks().setOrder(source, sender::getCallKey));
     }
 
     private void bindStores() {
         for (String name : StoreLayout.listNames(parts.application())) {
             NodeClock storeClock = callers.getClock(EventTimeState.nameStore(name));
-            List<SourceCaller> tableInputs = callers.tables.get(EventTimeState.nameStore(name));
-            TaskTime.StoreTime time = scope.getTime().getStoreTime(name);
-            if (tableInputs == null) {
-                time.followOperator(() -> storeClock.getKey().getStreamTimeMs());
-            } else {
-                time.followReaders(
-                        () -> OrderKey.min(storeClock.getKey(), minReaderKey).getStreamTimeMs());
-                String storedName = StoreLayout.getName(Objects.requireNonNull(
-                        tableInputs.get(0).getRunner().getBinding().findMaterializedStore()));
-                VersionedTable table = new VersionedTable(
-                        storedName,
-                        scope.getEntries(storedName),
-                        tableInputs.stream()
-                                .flatMap(source -> source.listRunners().stream())
-                                .toList(),
-                        versions,
-                        new VersionedTable.Keys(sender::getCallKey, storeClock::getKey, () -> minReaderKey));
-                scope.getStores().addVersionedTable(storedName, table);
-                tableInputs.forEach(source -> parts.tables().getGapChecks().setVersions(source, table));
+            scope.getTime().getStoreTime(name).followOperator(() -> storeClock.getKey().getStreamTimeMs());
+        }
+        for (StoreSpec store : parts.application().stores()) {
+            // The readers of a store that only the previous version has materialized can still be behind it.
+            if (store instanceof KeyValueSpec<?, ?>
+                    && (callers.tables.containsKey(EventTimeState.nameStore(store.name()))
+                            || versions.hasVersions(BufferKeys.computeId(StoreLayout.getName(store))))) {
+                bindTable(store);
             }
         }
+    }
+
+    private void bindTable(StoreSpec store) {
+        String node = EventTimeState.nameStore(store.name());
+        NodeClock storeClock = callers.getClock(node);
+        scope.getTime()
+                .getStoreTime(store.name())
+                .followReaders(() -> OrderKey.min(storeClock.getKey(), minReaderKey).getStreamTimeMs());
+        List<SourceCaller> tableInputs = callers.tables.getOrDefault(node, List.of());
+        String storedName = StoreLayout.getName(store);
+        VersionedTable table = new VersionedTable(
+                storedName,
+                scope.getEntries(storedName),
+                tableInputs.stream().flatMap(source -> source.listRunners().stream()).toList(),
+                versions,
+                new VersionedTable.Keys(sender::getCallKey, storeClock::getKey, () -> minReaderKey));
+        scope.getStores().addVersionedTable(storedName, table);
+        tableInputs.forEach(source -> parts.tables().getGapChecks().setVersions(source, table));
     }
 
     @Override

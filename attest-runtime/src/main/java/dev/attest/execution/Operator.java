@@ -23,9 +23,8 @@ final class Operator {
     /** The stages that the callers write to, or are assumed to. */
     final List<SendWindow> outputs = new ArrayList<>();
 
-    /** For the inputs of a table, the operator of the merged sources, whose backlog they do not overtake. */
-    @Nullable
-    Operator mergedSources;
+    /** Other operators with merged sources, whose backlog this one does not overtake. */
+    final List<Operator> mergedSources = new ArrayList<>();
 
     /** Whether a caller reads or writes the store of a {@code materialize} source or stage. */
     boolean usesTable;
@@ -90,15 +89,18 @@ final class Operator {
             found = findLowerHead(
                     possibleSchedulers, new OrderKey(first.getHead().time(), Integer.MIN_VALUE));
         }
-        return found == null && mergedSources != null ? mergedSources.findEarlierBacklog(first.getHead()) : found;
+        for (int index = 0; found == null && index < mergedSources.size(); index++) {
+            found = mergedSources.get(index).findEarlierBacklog(first.getHead());
+        }
+        return found;
     }
 
-    /** Returns a source for which a row with {@code key} should wait. That changes the time of no call. */
+    /** Returns a source for which a call with {@code key} should wait. That changes the time of no call. */
     private @Nullable Caller findEarlierBacklog(OrderKey key) {
         for (Caller caller : callers) {
-            // No caller counts that waits for a watermark, which the table can hold back.
+            // An added source runs above its head, and a table that it reads must reach that key.
             if (caller.hasBacklog()
-                    && caller.getHead().isBefore(key)
+                    && caller.getCallKey().isBefore(key)
                     && !caller.isAwaitingHandover()
                     && !isThrottled()) {
                 return caller;

@@ -39,13 +39,7 @@ final class OperatorGraph {
                     ? operator.uses.contains(store)
                     : !Collections.disjoint(operator.callers, tableInputs));
         }
-        Predicate<Operator> isMerged = operator -> operator.listCallers(StageCaller.class)
-                        .isEmpty()
-                && operator.listCallers(SourceCaller.class).stream()
-                        .anyMatch(source -> source.getRunner().getMode() == InputMode.MERGED
-                                && !callers.isTable(source)
-                                // An added table would start at their time, which its readers need not have reached.
-                                && !source.getRunner().getBinding().isForwardedTable());
+        Predicate<Operator> isMerged = operator -> !hasStage(operator) && hasMergedSource(operator);
         mergeOperators(isMerged);
         operators.stream().filter(isMerged).forEach(this::holdTablesBehind);
         for (Operator operator : operators) {
@@ -65,6 +59,18 @@ final class OperatorGraph {
                     .filter(stage -> operator.uses.contains(stage.getNode()))
                     .forEach(stage -> operator.outputs.add(new SendWindow(stage)));
         }
+    }
+
+    private static boolean hasStage(Operator operator) {
+        return !operator.listCallers(StageCaller.class).isEmpty();
+    }
+
+    private boolean hasMergedSource(Operator operator) {
+        return operator.listCallers(SourceCaller.class).stream()
+                .anyMatch(source -> source.getRunner().getMode() == InputMode.MERGED
+                        && !callers.isTable(source)
+                        // An added table would start at their time, which its readers need not have reached.
+                        && !source.getRunner().getBinding().isForwardedTable());
     }
 
     private void mergeOperators(Predicate<Operator> filter) {
@@ -122,7 +128,41 @@ final class OperatorGraph {
 
     /** Keeps the tables behind the backlogs of the merged sources, which a version without stages needs. It also saves versions. */
     private void holdTablesBehind(Operator mergedSources) {
-        callers.tables.values().forEach(inputs -> getOperator(inputs.get(0)).mergedSources = mergedSources);
+        listTableOperators().forEach(table -> table.mergedSources.add(mergedSources));
+    }
+
+    private List<Operator> listTableOperators() {
+        return callers.tables.values().stream().map(inputs -> getOperator(inputs.get(0))).distinct().toList();
+    }
+
+    /**
+     * Extends {@link #holdTablesBehind} to the merged sources that share a store with a stage, and keeps all merged sources behind each
+     * other's backlogs. An operator on which their watermarks depend stays free, because it would advance by one call for each watermark.
+     */
+    void holdBehindSourcesWithStages() {
+        // A pending handover holds the watermarks back, and can need any further record.
+        if (callers.sources.stream().anyMatch(SourceCaller::isHandoverPending)) {
+            return;
+        }
+        List<Operator> merged = operators.stream().filter(this::hasMergedSource).toList();
+        List<Operator> staged = merged.stream().filter(OperatorGraph::hasStage).toList();
+        List<Operator> tables = listTableOperators();
+        for (Operator operator : operators) {
+            if ((merged.contains(operator) || tables.contains(operator)) && !canDelay(operator, staged)) {
+                merged.stream()
+                        .filter(other -> !other.equals(operator) && !operator.mergedSources.contains(other))
+                        .forEach(operator.mergedSources::add);
+            }
+        }
+    }
+
+    /** Returns whether {@code origin}, or an operator that waits for it, can cause a stage record of one of {@code receivers}. */
+    private boolean canDelay(Operator origin, List<Operator> receivers) {
+        return operators.stream()
+                .filter(operator -> operator.equals(origin)
+                        || !operator.possibleSchedulers.isEmpty()
+                        || !Collections.disjoint(operator.tableInputs, origin.callers))
+                .anyMatch(operator -> !Collections.disjoint(findDescendants(operator, /* followsFeedback= */ true), receivers));
     }
 
     List<Operator> listOperators() {

@@ -73,6 +73,11 @@ final class RowVersions {
                 decodeValue(value));
     }
 
+    boolean hasVersions(long tableId) {
+        byte[] prefix = BufferKeys.encodePrefix(tableId, BufferKeys.VERSION);
+        return !store.scan(prefix, Scans.getPrefixEnd(prefix), 1).isEmpty();
+    }
+
     /** Returns the first key with {@code from <= key < to} that has a version, or null. A null {@code to} is unbounded. */
     byte @Nullable [] findFirstKey(long tableId, byte[] from, byte @Nullable [] to) {
         if (to != null && Arrays.compareUnsigned(from, to) >= 0) {

@@ -75,8 +75,7 @@ final class SemanticsBuilder {
                         .map(migration -> StoreLayout.getName(migration.former()))
                         .sorted()
                         .toList(),
-                listStageFormats(),
-                listVersionedTables());
+                listStageFormats());
     }
 
     private SortedMap<String, String> listStageFormats() {
@@ -88,15 +87,6 @@ final class SemanticsBuilder {
                         topic.resolveName(applicationId),
                         getSerdeName(topic.keySerde()) + ", " + getSerdeName(topic.valueSerde())));
         return formats;
-    }
-
-    private List<String> listVersionedTables() {
-        return application.inputs().stream()
-                .filter(input -> application.hasOrderedStages() && !application.isStage(input))
-                .flatMap(input -> Stream.ofNullable(input.findMaterializedStore()))
-                .map(KeyValueSpec::name)
-                .sorted()
-                .toList();
     }
 
     private SortedMap<String, List<Semantics.Route>> listOutputRoutes() {

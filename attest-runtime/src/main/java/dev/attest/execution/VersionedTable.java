@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The store of {@code materialize} sources, as of each call's key. Those sources can run any distance ahead of a reader, so the
- * rows that they replace are kept until every reader has passed them.
+ * rows that they replace are kept until every reader has passed them, even if a new version has no such source.
  */
 final class VersionedTable implements KeyValueBuffer {
     /** The key of the current call, that of the table's latest record, and the lowest of any further reader. */

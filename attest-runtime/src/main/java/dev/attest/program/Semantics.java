@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param outputRoutes by each output that is no stage, the declared ways on which records reach it
  * @param deferredWindows the former stores whose migration needs a time that all tasks agree on
  * @param stageFormats the classes of each stage's Serdes
- * @param versionedTables the stores of tables that can be ahead of their readers, which then read earlier versions
  */
 public record Semantics(
         boolean hasOrderedStages,
@@ -21,8 +20,7 @@ public record Semantics(
         List<Table> tables,
         SortedMap<String, List<Route>> outputRoutes,
         List<String> deferredWindows,
-        SortedMap<String, String> stageFormats,
-        List<String> versionedTables) {
+        SortedMap<String, String> stageFormats) {
     /**
      * The meaning of one store's entries.
      *
