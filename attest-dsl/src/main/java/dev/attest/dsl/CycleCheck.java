@@ -40,7 +40,7 @@ final class CycleCheck {
                             "is in a cycle: it feeds or shares a store with "
                                     + caller.step().getLabel()
                                     + ", which writes to it. If both reach one stateful step, repartition() that step's other"
-                                    + " input too");
+                                    + " input too. If the stage follows a merge, repartition() the merged source before the merge");
                 }
                 callers.stream()
                         .filter(next -> writesTo(caller, next) || sharesStore(caller, next))

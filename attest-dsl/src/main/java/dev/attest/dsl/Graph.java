@@ -66,7 +66,12 @@ final class Graph {
         }
     }
 
-    private record Output(Topic<?, ?> topic, Partitioning partitioning) {}
+    private record Output(Topic<?, ?> topic, Partitioning partitioning, List<Shape<?, ?>> streams) {}
+
+    private enum Hash {
+        MURMUR2,
+        PRODUCER
+    }
 
     private final List<Caller> callers = new ArrayList<>();
     private final Set<String> stepNames = new HashSet<>();
@@ -175,7 +180,7 @@ final class Graph {
     }
 
     void addOutput(String label, Topic<?, ?> topic, Partitioning partitioning) {
-        Output existing = outputs.putIfAbsent(identifyTopic(topic), new Output(topic, partitioning));
+        Output existing = outputs.putIfAbsent(identifyTopic(topic), new Output(topic, partitioning, new ArrayList<>()));
         if (existing != null && existing.partitioning() != partitioning) {
             throw createError(
                     label,
@@ -214,18 +219,36 @@ final class Graph {
 
     /** Returns whether the job places some keys of {@code stream} by murmur2, and a producer places others, so far as it is declared. */
     boolean hasTwoHashes(Shape<?, ?> stream) {
-        return !stream.has(Shape.Trait.STAGED)
-                && stream.sources().stream()
-                                .map(this::isHashedOutput)
-                                .distinct()
-                                .count()
-                        > 1;
+        return streamHashes(stream, new HashSet<>()).distinct().count() > 1;
     }
 
-    private boolean isHashedOutput(Topic<?, ?> topic) {
+    private Stream<Hash> streamHashes(Shape<?, ?> stream, Set<Object> visitedTopics) {
+        return stream.has(Shape.Trait.STAGED)
+                ? Stream.of(Hash.MURMUR2)
+                : stream.sources().stream()
+                        .filter(topic -> visitedTopics.add(identifyTopic(topic)))
+                        .flatMap(topic -> streamHashes(topic, visitedTopics));
+    }
+
+    /** A {@link Partitioning#SAME_AS_INPUT} output keeps the tasks, and so the hashes, of the streams that write it. */
+    private Stream<Hash> streamHashes(Topic<?, ?> topic, Set<Object> visitedTopics) {
         Output output = outputs.get(identifyTopic(topic));
-        return output != null
-                && (output.partitioning() == Partitioning.KEY_HASH || hashedOutputs.contains(identifyTopic(topic)));
+        if (output == null || output.partitioning() == Partitioning.BROADCAST) {
+            return Stream.of(Hash.PRODUCER);
+        } else if (output.partitioning() == Partitioning.KEY_HASH || hashedOutputs.contains(identifyTopic(topic))) {
+            return Stream.of(Hash.MURMUR2);
+        }
+        return output.streams().stream()
+                .flatMap(stream -> !stream.has(Shape.Trait.PARTITIONED_BY_EACH_HASH)
+                        ? Stream.of(Hash.PRODUCER)
+                        : stream.has(Shape.Trait.PARTITIONED)
+                                ? streamHashes(stream, visitedTopics)
+                                : Stream.of(Hash.values()));
+    }
+
+    /** Declares that the output {@code topic} gets records from the tasks of {@code stream}. */
+    void addOrigin(Topic<?, ?> topic, Shape<?, ?> stream) {
+        Objects.requireNonNull(outputs.get(identifyTopic(topic))).streams().add(stream);
     }
 
     /** Declares that the stateful step {@code label} reads {@code stream} without a stage. A later step can still write one of its sources. */

@@ -347,6 +347,7 @@ public final class KStream<K, V> {
     LateOutput<K, V> addLateOutput(Step<?, ?> user) {
         if (lateTopic != null) {
             graph.addOutput(user.getLabel(), lateTopic, Partitioning.SAME_AS_INPUT);
+            graph.addOrigin(lateTopic, shape);
             if (!shape.has(Shape.Trait.PARTITIONED)) {
                 graph.requireKeyHash(lateTopic);
             }
@@ -424,6 +425,7 @@ public final class KStream<K, V> {
     private Step<K, V> addOutput(String label, Topic<K, V> topic, Partitioning partitioning) {
         graph.addOutput(label, topic, partitioning);
         graph.addWriter(topic, shape);
+        graph.addOrigin(topic, shape);
         Step<K, V> writer = new Step<K, V>(label).addResources(topic).markTerminal();
         addStep(writer, shape, (task, next) -> {
             Output<K, V> output = task.getOutput(topic);

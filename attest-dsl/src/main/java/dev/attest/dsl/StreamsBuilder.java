@@ -64,7 +64,8 @@ public final class StreamsBuilder {
     }
 
     private <K, V> Shape<K, V> createShape(Topic<K, V> topic) {
-        return Shape.of(topic, () -> graph.computeWriterDelayMs(topic));
+        Shape<K, V> shape = Shape.of(topic, () -> graph.computeWriterDelayMs(topic));
+        return graph.hasTwoHashes(shape) ? shape.without(Shape.Trait.PARTITIONED) : shape;
     }
 
     /** Keeps the latest value of each key of {@code topic}, which may be compacted, in a store that has the topic's name. */

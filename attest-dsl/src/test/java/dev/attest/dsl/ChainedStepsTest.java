@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.InputRecord;
 import dev.attest.api.Partitioner;
+import dev.attest.api.Partitioning;
 import dev.attest.api.Topic;
 import dev.attest.testkit.TestDriver;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -139,6 +141,27 @@ class ChainedStepsTest {
     @Test
     void mergeOfASourceAndAStageGivesAKeyOneState() {
         input.merge(builder.stream(OTHER).keyBy("by-value", value -> value, STRINGS))
+                .count("totals")
+                .toStream()
+                .to(COUNTS);
+        TestDriver driver = new TestDriver(builder.build(), TASK_COUNT);
+
+        int otherTask = 1 - Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), TASK_COUNT);
+        driver.sendToPartition(INPUT, otherTask, "key", "", 1);
+        driver.send(OTHER, "", "key", 2);
+
+        assertThat(readCounts(driver)).containsExactly(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void topicThatKeepsTheTasksOfAStageGivesAKeyOneStateWithASource(boolean isSourceWritten) {
+        Topic<String, String> middle = Topic.of("middle", STRINGS, STRINGS);
+        builder.stream(OTHER).keyBy("by-value", value -> value, STRINGS).to(middle, Partitioning.SAME_AS_INPUT);
+        if (isSourceWritten) {
+            input.to(middle, Partitioning.SAME_AS_INPUT);
+        }
+        (isSourceWritten ? builder.stream(middle) : input.merge(builder.stream(middle)))
                 .count("totals")
                 .toStream()
                 .to(COUNTS);

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Partitioner;
+import dev.attest.api.Partitioning;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.config.ConfigurationException;
@@ -309,6 +310,38 @@ class VersionChangeTest {
 
         restart(next.apply("visits-2").dropStore("visits"));
         assertThat(countKeys(Partitioner.CRC32)).containsOnly("1");
+    }
+
+    @Test
+    void keysOfAnyTaskShowTheHashOfTheProducers() {
+        int taskCount = 18;
+        driver = new TestDriver(defineCount("visits", false).build(), taskCount);
+        for (int index = 0; index < 200; index++) {
+            String key = "key-" + index;
+            if (Partitioner.CRC32.selectPartition(key.getBytes(UTF_8), taskCount) == taskCount - 1) {
+                driver.sendToPartition(INPUT, taskCount - 1, key, "", START_MS);
+            }
+        }
+        assertRefused(defineCount("visits", true), "keys would lose their state");
+    }
+
+    private static ApplicationBuilder defineCountBehindTopic(String name, Partitioning partitioning) {
+        return defineJob(job -> {
+            job.stream(INPUT).to(OTHER, partitioning);
+            job.stream(OTHER).count(name).toStream().mapValues(String::valueOf).to(OUTPUT);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SAME_AS_INPUT, KEY_HASH", "KEY_HASH, SAME_AS_INPUT"})
+    void storeCannotFollowAnotherPartitioningOfItsTopic(Partitioning former, Partitioning current) {
+        start(defineCountBehindTopic("visits", former));
+        assertThat(countKeys(Partitioner.CRC32)).containsOnly("1");
+        assertRefused(defineCountBehindTopic("visits", current), "keys would lose their state", "dropStore(\"visits\")");
+
+        restart(defineCountBehindTopic("visits-2", current).dropStore("visits"));
+        assertThat(countKeys(Partitioner.CRC32)).hasSize(20).containsOnly("1");
+        assertThat(countKeys(Partitioner.CRC32)).hasSize(20).containsOnly("2");
     }
 
     private static ApplicationBuilder defineWindowCount(boolean hasStage) {

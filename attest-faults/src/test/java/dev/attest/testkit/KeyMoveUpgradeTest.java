@@ -91,6 +91,23 @@ class KeyMoveUpgradeTest {
         assertThat(countKeys(job, Partitioner.MURMUR2)).filteredOn("2"::equals).hasSize(KEY_COUNT);
     }
 
+    private static Application createLookupJob(boolean isSourceStaged) {
+        return createJob((direct, staged) -> staged.merge(isSourceStaged ? direct.repartition("by-key") : direct)
+                .leftJoin("lookup", staged.count("counts"), (value, count) -> String.valueOf(count))
+                .to(OUTPUT));
+    }
+
+    @Test
+    void stageBehindAMergeThatWouldCloseACycleHasAWayOn() {
+        assertThatThrownBy(() -> createLookupJob(false))
+                .hasMessageContaining("repartition() the merged source before the merge");
+        SimulatedJob job = startAtLevel4(Partitioner.MURMUR2);
+
+        job.deployVersion(createLookupJob(true));
+
+        assertThat(countKeys(job, Partitioner.MURMUR2)).hasSize(2 * KEY_COUNT).containsOnly("1");
+    }
+
     @Test
     void addedStageThatWouldMoveKeysIsRefused() {
         SimulatedJob job = startAtLevel4(Partitioner.CRC32);

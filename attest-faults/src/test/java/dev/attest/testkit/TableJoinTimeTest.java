@@ -1,12 +1,16 @@
 package dev.attest.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.dsl.KStream;
+import dev.attest.dsl.KTable;
 import dev.attest.dsl.StreamsBuilder;
 import dev.attest.dsl.TimeWindows;
 import dev.attest.faults.KnownBug;
@@ -22,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TableJoinTimeTest {
     private static final Topic<String, String> ORDERS = SimulatedJob.createTopic("orders");
     private static final Topic<String, String> PRICES = SimulatedJob.createTopic("prices");
+    private static final Topic<String, String> TAXES = SimulatedJob.createTopic("taxes");
     private static final Topic<String, String> OUTPUT = SimulatedJob.createTopic("output");
 
     private final StreamsBuilder builder = new StreamsBuilder();
@@ -83,6 +88,45 @@ class TableJoinTimeTest {
         driver.send(ORDERS, "key", "", 15);
 
         assertOwnPrice(driver);
+    }
+
+    private static Application defineErasableJoin(boolean isErasable, boolean hasOtherJoin) {
+        StreamsBuilder job = new StreamsBuilder();
+        KTable<String, String> prices = job.table(PRICES);
+        KStream<String, String> joined = job.stream(ORDERS).join("priced", prices, (order, price) -> price);
+        (hasOtherJoin ? joined.join("taxed", job.table(TAXES), String::concat) : joined).to(OUTPUT);
+        ApplicationBuilder application = job.toApplicationBuilder();
+        return (isErasable ? application.addErasure(prices.getStore(), key -> key.getBytes(UTF_8)) : application).build();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historyOfATableThatBecomesErasableIsDeleted(boolean hasOtherJoin) {
+        SimulatedJob job = new SimulatedJob(defineErasableJoin(false, hasOtherJoin), 1);
+        job.restartWorker();
+        for (int index = 1; index <= 200; index++) {
+            job.sendRecord(PRICES, 0, "subject", "price", index);
+        }
+        if (hasOtherJoin) {
+            job.sendRecord(TAXES, 0, "other", "tax", 1);
+        }
+        job.settle();
+        assertThat(readHistoryKeys(job)).anyMatch(key -> key.contains("subject"));
+
+        job.deployVersion(defineErasableJoin(true, hasOtherJoin));
+
+        List<String> keys = readHistoryKeys(job);
+        assertThat(keys).noneMatch(key -> key.contains("subject"));
+        assertThat(keys.stream().anyMatch(key -> key.contains("other"))).isEqualTo(hasOtherJoin);
+    }
+
+    private static List<String> readHistoryKeys(SimulatedJob job) {
+        var keys = job.restartWorker()
+                .readCommitted(0, (state, commit) -> state.getKeyValueStore("#row-history").scan(new byte[0], null, 1_000).stream()
+                        .map(entry -> new String(entry.getKey(), UTF_8))
+                        .toList());
+        job.settle();
+        return keys.join();
     }
 
     /** Each window's result has the timestamp 100 * index + 99, and runs 20 s later, after a rebuild. */

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses a worker that moves a store across a stage, if that would give the store's keys to other tasks. */
 final class KeyMoveCheck implements AutoCloseable {
-    /** The keys of any task show a producer's hash. */
-    private static final int MAX_SEARCHED_TASK_COUNT = 16;
-
     private final Topics topics;
     private final SortedMap<String, String> storesByTopic;
 
@@ -46,7 +43,7 @@ final class KeyMoveCheck implements AutoCloseable {
                 : findUndeclaredStores(agreed, own, program.hasUndeclaredUses());
         search = storesByTopic.isEmpty() && undeclaredStoresByTopic.isEmpty()
                 ? null
-                : hashSearches.apply(Math.min(taskCount, MAX_SEARCHED_TASK_COUNT));
+                : hashSearches.apply(taskCount);
     }
 
     /**

@@ -227,8 +227,8 @@ public final class ApplicationProgram implements Program {
                 || topics.inputs().stream().anyMatch(topic -> StageOffsets.hasUnprocessedRecords(progress, topic))) {
             internal.add(BufferKeys.STORE);
         }
-        if (level.isAtLeast(FeatureLevel.LEVEL_5)
-                && !RowHistory.listStores(application).isEmpty()) {
+        if (progress.attributes().containsKey(RowHistory.ATTRIBUTE_NAME)
+                || (level.isAtLeast(FeatureLevel.LEVEL_5) && !RowHistory.listStores(application).isEmpty())) {
             internal.add(RowHistory.STORE);
         }
         return internal;

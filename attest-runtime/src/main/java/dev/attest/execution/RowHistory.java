@@ -5,6 +5,7 @@ import dev.attest.api.EventTimeSpec;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.program.LogicalTime;
 import dev.attest.program.OrderKey;
+import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
 import dev.attest.store.StoreDefinition;
@@ -13,6 +14,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +27,24 @@ import org.jspecify.annotations.Nullable;
 final class RowHistory {
     static final StoreDefinition STORE = new StoreDefinition("#row-history", StoreDefinition.Kind.KEY_VALUE, 0);
 
+    /** Has the IDs of the tables that can have entries. */
+    static final String ATTRIBUTE_NAME = "row-history";
+
+    private static final int PAGE_SIZE = 256;
+
     private final TaskScope scope;
+    private final Set<Long> tableIds = new TreeSet<>();
+
+    /** The tables whose history only an earlier version has kept, until it is deleted. */
+    private final Set<Long> formerIds = new TreeSet<>();
+
+    private byte[] nextFormerKey = Scans.FIRST_KEY;
     private final Map<String, Table> tables = new HashMap<>();
     private long maxRetentionMs;
     private @Nullable RowVersions versions;
 
     /** Must precede every other filter of the stores. */
-    RowHistory(Application application, TypedStores stores, TaskScope scope) {
+    RowHistory(Application application, TypedStores stores, TaskScope scope, InputProgress progress) {
         this.scope = scope;
         long maxDelayMs = Math.max(
                 application.eventTime().getEffectiveMaxDelay().toMillis(), EventTimeSpec.DEFAULT_MAX_DELAY.toMillis());
@@ -38,7 +54,13 @@ final class RowHistory {
             maxRetentionMs = Math.max(maxRetentionMs, table.retentionMs);
             tables.put(store.name(), table);
             stores.addFilter(StoreLayout.getName(store), rows -> new RecordingRows(rows, table));
+            tableIds.add(table.id);
         }
+        Stream.ofNullable(progress.attributes().get(ATTRIBUTE_NAME))
+                .flatMap(ids -> Stream.of(ids.split(",", -1)))
+                .map(Long::valueOf)
+                .filter(id -> !tableIds.contains(id))
+                .forEach(formerIds::add);
     }
 
     /** An erasable store has no history, which would outlast an erasure. */
@@ -56,9 +78,34 @@ final class RowHistory {
         return tables.get(store.name());
     }
 
-    /** Deletes one version that no call from {@code minCallTimeMs} on can read, and returns whether there was one. */
+    /** Deletes some history that no call from {@code minCallTimeMs} on can read, and returns whether there was any. */
     boolean purgeVersion(long minCallTimeMs) {
+        if (!formerIds.isEmpty()) {
+            purgeFormerPage();
+            return true;
+        }
         return minCallTimeMs > maxRetentionMs && getVersions().purgeVersion(createKey(minCallTimeMs - maxRetentionMs));
+    }
+
+    /** The table can have become erasable, so this waits for no stream time. */
+    private void purgeFormerPage() {
+        KeyValueBuffer store = scope.getMigrations().getStore(STORE.name());
+        ScanPage page = store.scanPage(nextFormerKey, null, PAGE_SIZE, 0);
+        page.entries().stream()
+                .map(Map.Entry::getKey)
+                .filter(key -> formerIds.contains(RowVersions.decodeTableId(key)))
+                .forEach(store::delete);
+        byte[] nextKey = page.nextKey();
+        if (nextKey == null) {
+            formerIds.clear();
+        } else {
+            nextFormerKey = nextKey;
+        }
+    }
+
+    void saveAttribute(Map<String, String> attributes) {
+        String ids = Stream.concat(tableIds.stream(), formerIds.stream()).map(String::valueOf).collect(Collectors.joining(","));
+        attributes.compute(ATTRIBUTE_NAME, (name, previous) -> ids.isEmpty() ? null : ids);
     }
 
     private RowVersions getVersions() {

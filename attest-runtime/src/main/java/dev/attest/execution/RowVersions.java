@@ -127,6 +127,12 @@ final class RowVersions {
                 putOrderKey(encoded.put(escaped.toByteArray()).putShort((short) 0), endKey));
     }
 
+    /** Returns the table to which the entry with {@code key} belongs. An index key ends with the key of its version. */
+    static long decodeTableId(byte[] key) {
+        boolean isIndexKey = key[BufferKeys.PREFIX_BYTES - 1] == BufferKeys.VERSION_END;
+        return ByteBuffer.wrap(key).getLong(isIndexKey ? BufferKeys.PREFIX_BYTES + ORDER_KEY_BYTES : 0);
+    }
+
     static byte[] decodeRowKey(byte[] versionKey, int endKeyBytes) {
         ByteArrayOutputStream key = new ByteArrayOutputStream();
         int endIndex = versionKey.length - Short.BYTES - endKeyBytes;

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -140,6 +141,7 @@ final class SemanticsBuilder {
         List<Application.InputBinding<?, ?>> users = application.inputs().stream()
                 .filter(input -> fillsStore(input, description) || declaresUse(input, description.name()))
                 .toList();
+        SortedMap<String, String> partitionings = listStagePartitionings(users);
         // Every task has all keys of a global table.
         if (users.stream().anyMatch(this::isBroadcast)) {
             users = List.of();
@@ -162,7 +164,23 @@ final class SemanticsBuilder {
                 description.origins().stream()
                         .map(topic -> topic.resolveName(applicationId))
                         .sorted()
-                        .toList());
+                        .toList(),
+                Optional.of(partitionings));
+    }
+
+    /** Any stage without {@code uses} can use a store that has no declared {@code users}. */
+    private SortedMap<String, String> listStagePartitionings(List<Application.InputBinding<?, ?>> users) {
+        List<Application.InputBinding<?, ?>> inputs = !users.isEmpty()
+                ? users
+                : application.inputs().stream()
+                        .filter(input -> input.findMaterializedStore() == null
+                                && !application.eventTime().inputUses().containsKey(input.topic()))
+                        .toList();
+        SortedMap<String, String> partitionings = new TreeMap<>();
+        application.outputs().stream()
+                .filter(output -> inputs.stream().anyMatch(input -> isSameTopic(input.topic(), output.topic())))
+                .forEach(output -> partitionings.put(output.topic().resolveName(applicationId), output.partitioning().name()));
+        return partitionings;
     }
 
     private boolean declaresUse(Application.InputBinding<?, ?> input, String storeName) {

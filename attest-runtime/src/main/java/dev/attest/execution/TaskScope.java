@@ -117,7 +117,7 @@ final class TaskScope implements TaskContext {
                 .toList();
         stores = new TypedStores(
                 applicationId, definitions, this::getEntries, migrations::getClosedEndMs, time, getAccess());
-        history = definitions.contains(RowHistory.STORE) ? new RowHistory(application, stores, this) : null;
+        history = definitions.contains(RowHistory.STORE) ? new RowHistory(application, stores, this, context.progress()) : null;
         partitionCheck = application.partitionCheck() == null
                 ? null
                 : new StatePartitionCheck(application.partitionCheck(), this, taskCount, context);
@@ -443,6 +443,9 @@ final class TaskScope implements TaskContext {
         time.saveAttributes(attributes);
         origin.saveAttribute(attributes);
         lateRecords.saveAttribute(attributes);
+        if (history != null) {
+            history.saveAttribute(attributes);
+        }
         outputPartitionCounts.saveAttributes(attributes);
         // Keys that get state without the check would be missing from its evidence.
         attributes.remove(StatePartitionCheck.ATTRIBUTE_NAME);

@@ -1,6 +1,8 @@
 package dev.attest.program;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public record Semantics(
      * @param isBehindStage whether a stage is declared to use it, in which murmur2 chooses that task
      * @param routes the declared ways on which records reach the store
      * @param origins see {@link dev.attest.api.StoreDescription}
+     * @param stagePartitionings the partitioning of each stage whose processor can use the store
      */
     public record Store(
             String layout,
@@ -39,13 +42,20 @@ public record Semantics(
             List<String> sources,
             boolean isBehindStage,
             List<Route> routes,
-            List<String> origins) {
+            List<String> origins,
+            Optional<SortedMap<String, String>> stagePartitionings) {
         /** Returns why a store {@code name} with this meaning cannot continue with the entries of {@code previous}, or null. */
         public @Nullable String findConflict(String name, Store previous) {
             if (!layout.equals(previous.layout)) {
                 return ("store '%s' holds %s, which this worker would read as %s. Give the step another name, and declare"
                                 + " dropStore(\"%1$s\")")
                         .formatted(name, previous.describeLayout(), describeLayout());
+            }
+            if (hasOtherPartitioning(previous)) {
+                return ("store '%s' has had the records of stages with the partitioning %s, but this worker's is %s, so keys would lose"
+                                + " their state. Keep the partitioning, or give the step or the store another name and declare"
+                                + " dropStore(\"%1$s\")")
+                        .formatted(name, previous.getStagePartitionings(), getStagePartitionings());
             }
             if (format.equals(previous.format)
                     || acceptedFormats.contains(previous.format)
@@ -56,6 +66,19 @@ public record Semantics(
                             + " acceptStoreFormat(\"%1$s\", \"%2$s\"). Otherwise convert the values with a migration, or"
                             + " use a store with another name and declare dropStore(\"%1$s\")")
                     .formatted(name, previous.format, format);
+        }
+
+        /** Returns whether a stage has changed its partitioning, or all stages are replaced by those with another. */
+        private boolean hasOtherPartitioning(Store previous) {
+            SortedMap<String, String> own = getStagePartitionings();
+            SortedMap<String, String> former = previous.getStagePartitionings();
+            return own.entrySet().stream()
+                            .anyMatch(stage -> !former.getOrDefault(stage.getKey(), stage.getValue()).equals(stage.getValue()))
+                    || (!own.isEmpty() && !former.isEmpty() && Collections.disjoint(own.values(), former.values()));
+        }
+
+        private SortedMap<String, String> getStagePartitionings() {
+            return stagePartitionings.orElse(Collections.emptySortedMap());
         }
 
         public boolean hasDeclaredUser() {
