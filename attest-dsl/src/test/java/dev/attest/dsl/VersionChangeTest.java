@@ -337,7 +337,8 @@ class VersionChangeTest {
     void storeCannotFollowAnotherPartitioningOfItsTopic(Partitioning former, Partitioning current) {
         start(defineCountBehindTopic("visits", former));
         assertThat(countKeys(Partitioner.CRC32)).containsOnly("1");
-        assertRefused(defineCountBehindTopic("visits", current), "keys would lose their state", "dropStore(\"visits\")");
+        assertRefused(
+                defineCountBehindTopic("visits", current), "keys would lose their state", "dropStore(\"visits\")");
 
         restart(defineCountBehindTopic("visits-2", current).dropStore("visits"));
         assertThat(countKeys(Partitioner.CRC32)).hasSize(20).containsOnly("1");

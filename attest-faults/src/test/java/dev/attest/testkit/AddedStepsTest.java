@@ -147,9 +147,14 @@ class AddedStepsTest {
 
     private static Application defineLookup(boolean hasLookup) {
         StreamsBuilder job = new StreamsBuilder();
-        job.stream(OTHER).repartition("stage").deduplicate("seen", value -> value, Serdes.String(), ofHours(1)).to(SUMS);
+        job.stream(OTHER)
+                .repartition("stage")
+                .deduplicate("seen", value -> value, Serdes.String(), ofHours(1))
+                .to(SUMS);
         if (hasLookup) {
-            job.stream(INPUT).leftJoin("row", job.table(ROWS), (value, row) -> "row " + row).to(OUTPUT);
+            job.stream(INPUT)
+                    .leftJoin("row", job.table(ROWS), (value, row) -> "row " + row)
+                    .to(OUTPUT);
         }
         return job.build();
     }

@@ -10,11 +10,14 @@ import dev.attest.api.Topic;
 import dev.attest.dsl.KStream;
 import dev.attest.dsl.StreamsBuilder;
 import dev.attest.dsl.TimeWindows;
+import dev.attest.program.EventTimeState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,6 +98,30 @@ class ExtractedTimesTest {
         job.restartWorker();
 
         assertOrderOfEachKey();
+    }
+
+    /** Release 0.4.0 reads only the source's entry, and runs the backlog of every partition at its floor. */
+    @Test
+    void floorOfAnEmptyPartitionIsNotThatOfItsSource() {
+        createJob(INPUT.withAnyPartitionCount());
+        addPartitions(2);
+        sendRecord("backlog", 0, 1_000);
+        sendRecord("current", 1, 1_000_000);
+        job.cluster.getPartition(new TopicPartition(INPUT.name(), 0)).beginOutage();
+
+        var committed = job.restartWorker()
+                .readCommitted(
+                        0,
+                        (state, commit) ->
+                                EventTimeState.findInProgress(commit.header().progress()));
+        job.settle();
+
+        Map<String, EventTimeState.Source> sources = committed.join().sources();
+        assertThat(sources.get(EventTimeState.namePartition(new TopicPartition(INPUT.name(), 2)))
+                        .floor()
+                        .ms())
+                .isEqualTo(1_000_000);
+        assertThat(sources.get(INPUT.name()).floor().ms()).isLessThan(1_000);
     }
 
     private void createJob(Topic<String, String> topic) {

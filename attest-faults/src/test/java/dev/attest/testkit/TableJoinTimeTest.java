@@ -96,7 +96,8 @@ class TableJoinTimeTest {
         KStream<String, String> joined = job.stream(ORDERS).join("priced", prices, (order, price) -> price);
         (hasOtherJoin ? joined.join("taxed", job.table(TAXES), String::concat) : joined).to(OUTPUT);
         ApplicationBuilder application = job.toApplicationBuilder();
-        return (isErasable ? application.addErasure(prices.getStore(), key -> key.getBytes(UTF_8)) : application).build();
+        return (isErasable ? application.addErasure(prices.getStore(), key -> key.getBytes(UTF_8)) : application)
+                .build();
     }
 
     @ParameterizedTest
@@ -122,9 +123,12 @@ class TableJoinTimeTest {
 
     private static List<String> readHistoryKeys(SimulatedJob job) {
         var keys = job.restartWorker()
-                .readCommitted(0, (state, commit) -> state.getKeyValueStore("#row-history").scan(new byte[0], null, 1_000).stream()
-                        .map(entry -> new String(entry.getKey(), UTF_8))
-                        .toList());
+                .readCommitted(
+                        0,
+                        (state, commit) ->
+                                state.getKeyValueStore("#row-history").scan(new byte[0], null, 1_000).stream()
+                                        .map(entry -> new String(entry.getKey(), UTF_8))
+                                        .toList());
         job.settle();
         return keys.join();
     }

@@ -41,9 +41,7 @@ final class KeyMoveCheck implements AutoCloseable {
         undeclaredStoresByTopic = agreement.listDistinctDefinitions().stream().anyMatch(own::hasSameParts)
                 ? new TreeMap<>()
                 : findUndeclaredStores(agreed, own, program.hasUndeclaredUses());
-        search = storesByTopic.isEmpty() && undeclaredStoresByTopic.isEmpty()
-                ? null
-                : hashSearches.apply(taskCount);
+        search = storesByTopic.isEmpty() && undeclaredStoresByTopic.isEmpty() ? null : hashSearches.apply(taskCount);
     }
 
     /**

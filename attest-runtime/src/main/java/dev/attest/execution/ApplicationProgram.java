@@ -228,7 +228,8 @@ public final class ApplicationProgram implements Program {
             internal.add(BufferKeys.STORE);
         }
         if (progress.attributes().containsKey(RowHistory.ATTRIBUTE_NAME)
-                || (level.isAtLeast(FeatureLevel.LEVEL_5) && !RowHistory.listStores(application).isEmpty())) {
+                || (level.isAtLeast(FeatureLevel.LEVEL_5)
+                        && !RowHistory.listStores(application).isEmpty())) {
             internal.add(RowHistory.STORE);
         }
         return internal;

@@ -90,7 +90,9 @@ final class LogicalTimeOrder implements CallOrder {
     private void bindStores() {
         for (String name : StoreLayout.listNames(parts.application())) {
             NodeClock storeClock = callers.getClock(EventTimeState.nameStore(name));
-            scope.getTime().getStoreTime(name).followOperator(() -> storeClock.getKey().getStreamTimeMs());
+            scope.getTime()
+                    .getStoreTime(name)
+                    .followOperator(() -> storeClock.getKey().getStreamTimeMs());
         }
         for (StoreSpec store : parts.application().stores()) {
             // The readers of a store that only the previous version has materialized can still be behind it.
@@ -107,13 +109,16 @@ final class LogicalTimeOrder implements CallOrder {
         NodeClock storeClock = callers.getClock(node);
         scope.getTime()
                 .getStoreTime(store.name())
-                .followReaders(() -> OrderKey.min(storeClock.getKey(), minReaderKey).getStreamTimeMs());
+                .followReaders(
+                        () -> OrderKey.min(storeClock.getKey(), minReaderKey).getStreamTimeMs());
         List<SourceCaller> tableInputs = callers.tables.getOrDefault(node, List.of());
         String storedName = StoreLayout.getName(store);
         VersionedTable table = new VersionedTable(
                 storedName,
                 scope.getEntries(storedName),
-                tableInputs.stream().flatMap(source -> source.listRunners().stream()).toList(),
+                tableInputs.stream()
+                        .flatMap(source -> source.listRunners().stream())
+                        .toList(),
                 versions,
                 new VersionedTable.Keys(sender::getCallKey, storeClock::getKey, () -> minReaderKey));
         scope.getStores().addVersionedTable(storedName, table);

@@ -132,7 +132,10 @@ final class OperatorGraph {
     }
 
     private List<Operator> listTableOperators() {
-        return callers.tables.values().stream().map(inputs -> getOperator(inputs.get(0))).distinct().toList();
+        return callers.tables.values().stream()
+                .map(inputs -> getOperator(inputs.get(0)))
+                .distinct()
+                .toList();
     }
 
     /**
@@ -162,7 +165,8 @@ final class OperatorGraph {
                 .filter(operator -> operator.equals(origin)
                         || !operator.possibleSchedulers.isEmpty()
                         || !Collections.disjoint(operator.tableInputs, origin.callers))
-                .anyMatch(operator -> !Collections.disjoint(findDescendants(operator, /* followsFeedback= */ true), receivers));
+                .anyMatch(operator ->
+                        !Collections.disjoint(findDescendants(operator, /* followsFeedback= */ true), receivers));
     }
 
     List<Operator> listOperators() {

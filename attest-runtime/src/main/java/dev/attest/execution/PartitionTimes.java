@@ -43,6 +43,10 @@ final class PartitionTimes {
     }
 
     private final List<Partition> partitions = new ArrayList<>();
+
+    /** The highest floor at which a record has run. */
+    private LogicalTime usedFloor;
+
     private int selectedIndex;
     private boolean isSelectedKeyMoved;
 
@@ -51,6 +55,7 @@ final class PartitionTimes {
             List<InputRunner<?, ?>> runners,
             EventTimeState.Source sourceState,
             Map<String, EventTimeState.Source> committed) {
+        usedFloor = sourceState.floor();
         for (InputRunner<?, ?> runner : runners) {
             partitions.add(new Partition(
                     runner,
@@ -89,6 +94,7 @@ final class PartitionTimes {
     /** Follows the call of the selected record. A growth moves a key to a higher partition, whose records must not overtake this one. */
     void completeCall() {
         Partition selected = getSelected();
+        usedFloor = LogicalTime.max(usedFloor, selected.floor);
         selected.remainingMovedCount =
                 isSelectedKeyMoved ? MOVED_KEY_INTERVAL : Math.max(0, selected.remainingMovedCount - 1);
         for (int index = selectedIndex + 1; isSelectedKeyMoved && index < partitions.size(); index++) {
@@ -130,15 +136,18 @@ final class PartitionTimes {
         return timestampMs;
     }
 
-    /** The source's own entry has the highest times, with which a version that ignores the others keeps each key's order. */
+    /**
+     * The source's own entry has the highest times of any record, with which a version that ignores the others keeps each key's order.
+     * The floor of only an empty partition would make that version's backlog late.
+     */
     void saveStates(String topic, Map<String, EventTimeState.Source> states) {
         long maxTimestampMs = 0;
-        LogicalTime floor = LogicalTime.MIN;
+        LogicalTime floor = LogicalTime.MAX;
         for (Partition partition : partitions) {
             states.put(partition.getName(), new EventTimeState.Source(partition.maxTimestampMs, partition.floor));
             maxTimestampMs = Math.max(maxTimestampMs, partition.maxTimestampMs);
-            floor = LogicalTime.max(floor, partition.floor);
+            floor = LogicalTime.min(floor, partition.floor);
         }
-        states.put(topic, new EventTimeState.Source(maxTimestampMs, floor));
+        states.put(topic, new EventTimeState.Source(maxTimestampMs, LogicalTime.max(floor, usedFloor)));
     }
 }

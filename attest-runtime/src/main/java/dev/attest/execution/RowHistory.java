@@ -104,7 +104,9 @@ final class RowHistory {
     }
 
     void saveAttribute(Map<String, String> attributes) {
-        String ids = Stream.concat(tableIds.stream(), formerIds.stream()).map(String::valueOf).collect(Collectors.joining(","));
+        String ids = Stream.concat(tableIds.stream(), formerIds.stream())
+                .map(String::valueOf)
+                .collect(Collectors.joining(","));
         attributes.compute(ATTRIBUTE_NAME, (name, previous) -> ids.isEmpty() ? null : ids);
     }
 

@@ -179,7 +179,9 @@ final class SemanticsBuilder {
         SortedMap<String, String> partitionings = new TreeMap<>();
         application.outputs().stream()
                 .filter(output -> inputs.stream().anyMatch(input -> isSameTopic(input.topic(), output.topic())))
-                .forEach(output -> partitionings.put(output.topic().resolveName(applicationId), output.partitioning().name()));
+                .forEach(output -> partitionings.put(
+                        output.topic().resolveName(applicationId),
+                        output.partitioning().name()));
         return partitionings;
     }
 

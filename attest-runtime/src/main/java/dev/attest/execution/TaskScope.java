@@ -117,7 +117,9 @@ final class TaskScope implements TaskContext {
                 .toList();
         stores = new TypedStores(
                 applicationId, definitions, this::getEntries, migrations::getClosedEndMs, time, getAccess());
-        history = definitions.contains(RowHistory.STORE) ? new RowHistory(application, stores, this, context.progress()) : null;
+        history = definitions.contains(RowHistory.STORE)
+                ? new RowHistory(application, stores, this, context.progress())
+                : null;
         partitionCheck = application.partitionCheck() == null
                 ? null
                 : new StatePartitionCheck(application.partitionCheck(), this, taskCount, context);

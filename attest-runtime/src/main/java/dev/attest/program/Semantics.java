@@ -73,7 +73,8 @@ public record Semantics(
             SortedMap<String, String> own = getStagePartitionings();
             SortedMap<String, String> former = previous.getStagePartitionings();
             return own.entrySet().stream()
-                            .anyMatch(stage -> !former.getOrDefault(stage.getKey(), stage.getValue()).equals(stage.getValue()))
+                            .anyMatch(stage -> !former.getOrDefault(stage.getKey(), stage.getValue())
+                                    .equals(stage.getValue()))
                     || (!own.isEmpty() && !former.isEmpty() && Collections.disjoint(own.values(), former.values()));
         }
 
