@@ -29,7 +29,7 @@ final class MirroredResults {
     private static final int NEW_MIRROR_RUN_LENGTH = 32;
 
     /** Transaction markers and a few aborted records leave no larger gap between the input offsets of two results. */
-    private static final int MAX_USUAL_GAP = 16;
+    static final int MAX_USUAL_GAP = 16;
 
     /** A larger gap suggests another application even if the earlier results show none. */
     private static final int MAX_ABORTED_GAP = 10_000;

@@ -18,7 +18,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** One snapshot of another changelog, and what follows it in this cluster's topics. */
 final class MirroredSnapshot {
@@ -131,6 +135,69 @@ final class MirroredSnapshot {
     /** Returns the present offsets of {@code partition} after the snapshot, or nothing if the mirror does not show them. Blocks. */
     Optional<OffsetRange> findLaterRange(TopicPartition partition) {
         return laterRanges.computeIfAbsent(partition, this::searchTail);
+    }
+
+    /**
+     * A snapshot without a record in any tail fits the start of every mirror. Makes its inputs count as not located if the mirror
+     * can have begun at later records. Blocks.
+     *
+     * @param later the task's newer snapshots
+     */
+    void checkMirrorStart(List<MirroredSnapshot> later) {
+        if (Stream.concat(listInputs().stream(), listOwnOutputs().stream()).anyMatch(this::hasTailRecords)
+                || !isLocated(listInputs())) {
+            return;
+        }
+        for (TopicPartition input : listInputs()) {
+            if (mayLackFirstRecords(input, later)) {
+                log.printLine("Task " + task + ": snapshot " + snapshot.entry().number()
+                        + " does not fit, because the mirror of " + input + " can lack the first records after offset "
+                        + getOffset(input));
+                laterRanges.put(input, Optional.empty());
+            }
+        }
+    }
+
+    private boolean mayLackFirstRecords(TopicPartition input, List<MirroredSnapshot> later) {
+        List<MirroredSnapshot> ahead = later.stream()
+                .filter(other -> other.hasTailRecords(input) && other.getOffset(input) > getOffset(input))
+                .toList();
+        ResultFormat format = TaskResults.findFormat(log);
+        Optional<RecordSummary> result = format == null
+                ? Optional.empty()
+                : listOwnOutputs().stream()
+                        .flatMap(output ->
+                                findFirstRecord(
+                                        output, record -> TaskResults.parseResult(format, record, input.partition()))
+                                        .stream())
+                        .findFirst();
+        if (result.isPresent()) {
+            long offset = result.get().inputOffset();
+            return offset - getOffset(input) > MirroredResults.MAX_USUAL_GAP
+                    || ahead.stream().anyMatch(other -> other.getOffset(input) <= offset);
+        }
+        // A later snapshot does not reflect a record whose timestamp exceeds its stream time.
+        long timestampMs = findFirstRecord(
+                        input, record -> new RecordSummary(record.offset(), 0, null, record.timestamp(), false))
+                .map(RecordSummary::timestampMs)
+                .orElse(Long.MAX_VALUE);
+        return ahead.stream().anyMatch(other -> other.getProgress().streamTimeMs() < timestampMs);
+    }
+
+    private Optional<RecordSummary> findFirstRecord(
+            TopicPartition partition, Function<ConsumerRecord<byte[], byte[]>, @Nullable RecordSummary> parser) {
+        return findLaterRange(partition)
+                .flatMap(range -> new SummaryReader(log, partition, parser)
+                        .readRecords(range.start(), range.end(), 1).stream().findFirst());
+    }
+
+    private boolean hasTailRecords(TopicPartition partition) {
+        RecordTail tail = snapshot.manifest().tails().get(partition.toString());
+        return tail != null && !tail.hashes().isEmpty();
+    }
+
+    private long getOffset(TopicPartition input) {
+        return FormerPositions.getOffset(getProgress(), log.getName(input));
     }
 
     /**

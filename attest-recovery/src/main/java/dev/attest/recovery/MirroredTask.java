@@ -74,7 +74,10 @@ final class MirroredTask {
                 .distinct()
                 .toList();
         Predicate<MirroredSnapshot> isUsable = candidate -> isIntact.test(candidate.getSnapshot());
-        Predicate<MirroredSnapshot> hasInputs = candidate -> candidate.isLocated(candidate.listInputs());
+        Predicate<MirroredSnapshot> hasInputs = candidate -> {
+            candidate.checkMirrorStart(live.subList(0, live.indexOf(candidate)));
+            return candidate.isLocated(candidate.listInputs());
+        };
         // The oldest state leaves the fewest results missing. Without any mirrored result, the newest repeats the
         // fewest.
         return live.stream()

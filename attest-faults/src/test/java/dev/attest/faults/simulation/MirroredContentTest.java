@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failover whose mirror has other timestamps or writers, has expired, or has results that follow a lost import. */
@@ -44,6 +45,51 @@ class MirroredContentTest extends RegionTestBase {
         processWithoutSnapshot(8);
         run.mirror.replaceTimestamps();
         run.mirrorAll();
+        failOver();
+    }
+
+    /** The first snapshot is empty. The mirror continues at its stored offsets in recreated topics, as after a drill. */
+    @ParameterizedTest
+    @CsvSource({
+        "100, true, 20, true",
+        "100, false, 20, true",
+        "5, true, 20, true",
+        "100, true, 20, false",
+        "100, true, 0, false"
+    })
+    void emptySnapshotDoesNotFitAMirrorThatHasBegunLater(
+            int earlierCount, boolean hasLaterSnapshot, int laterCount, boolean mirrorsResults) {
+        startRegions(1);
+        if (!hasLaterSnapshot) {
+            rejectSourceWrites();
+        }
+        run.sendPayments(run.source, earlierCount);
+        run.runUntil(run.source::hasAllResults, run.source);
+        if (hasLaterSnapshot) {
+            takeSnapshot();
+        }
+        List.of(INPUT, OUTPUT)
+                .forEach(name -> run.mirror.rewindTo(
+                        name, getPartition(run.source, name).getOffsets().end()));
+        run.runFor(120_000);
+        processWithoutSnapshot(laterCount);
+        run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
+        run.mirrorTopic(Region.OUTPUT, mirrorsResults ? Long.MAX_VALUE : 0);
+
+        assertThat(expectPlan(Loss.Kind.UNVERIFIED_RESULTS).losses().get(0).description())
+                .contains("gets its latest state");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptySnapshotFitsAMirrorThatIsBehindTheNextOne(boolean mirrorsResults) {
+        startRegions(1);
+        run.sendPayments(run.source, 100);
+        takeSnapshot();
+        run.mirror.replaceProducer(List.of(INPUT, OUTPUT));
+        run.mirrorTopic(Region.INPUT, 50);
+        run.mirrorTopic(Region.OUTPUT, mirrorsResults ? 40 : 0);
+        run.target.isMirrorFirst = true;
         failOver();
     }
 
