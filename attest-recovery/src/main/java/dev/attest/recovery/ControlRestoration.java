@@ -70,24 +70,19 @@ final class ControlRestoration {
         if (number < log.getControl().getFeatureLevel().getNumber()) {
             return;
         }
+        // A hold of a lower level would refuse a worker that starts between the two steps.
+        if (number > log.getControl().getFeatureLevel().getNumber()) {
+            ControlRecord level = new ControlRecord.Level(FeatureLevel.fromNumber(number));
+            log.addAppend("restore feature level " + number, level);
+        }
         // The hold and the absent workers of older releases were lost, and a raised level cannot be lowered.
         // Below the minimum level, a starting worker looks for older ones itself.
-        int presentNumber = log.getControl().getFeatureLevel().getNumber();
         if (number >= FeatureLevel.MINIMUM.getNumber()
                 && number < FeatureLevel.LATEST.getNumber()
                 && !log.getControl().isLevelHeld()) {
-            // A hold below the minimum level would refuse a worker that starts before the next step.
-            if (presentNumber < FeatureLevel.MINIMUM.getNumber()) {
-                presentNumber = FeatureLevel.MINIMUM.getNumber();
-                log.addAppend("restore feature level " + presentNumber, new ControlRecord.Level(FeatureLevel.MINIMUM));
-            }
             log.addAppend(
                     "hold the feature level. Run 'attest upgrade release' once all workers have this release",
                     new ControlRecord.LevelHold());
-        }
-        if (number > presentNumber) {
-            ControlRecord level = new ControlRecord.Level(FeatureLevel.fromNumber(number));
-            log.addAppend("restore feature level " + number, level);
         }
     }
 

@@ -52,7 +52,10 @@ record LifeDeployments(LifeRun run, LifeFailovers failovers) {
         // A fault would restart a further worker with the canary's version.
         run.region.stopFaults();
         run.waitForResults();
-        run.region.waitUntil("every worker's start", run.region::haveWorkersJoined);
+        run.region.waitUntil(
+                "every worker's start",
+                () -> run.region.haveWorkersJoined()
+                        && run.region.fleet.listProcesses().stream().noneMatch(WorkerProcess::isStopRequested));
         Machine canary = run.scheduler.drawElement(run.region.listMachines());
         for (long seconds : List.of(windowSeconds, payments.getWindowSeconds())) {
             run.region.setApplication(payments.createApplication(run.region.heldInputs, seconds));

@@ -45,7 +45,8 @@ record LifeOperator(
                 boolean isTransient = e.getCause() instanceof LogException
                         || e instanceof LogException
                         || String.valueOf(e.getMessage())
-                                .matches("no worker of application.*|.* tasks have taken no snapshot");
+                                .matches(
+                                        "no worker of application.*|.* tasks have taken no snapshot|could not append a barrier .*: no reply .*");
                 if (!isTransient || attempt == MAX_ATTEMPT_COUNT) {
                     throw e;
                 }
@@ -160,7 +161,11 @@ record LifeOperator(
                 runCommand("restore", (process, recovery) -> region.restoreTasks(process, recovery, isFailover));
                 region.selectedChangelogId = null;
                 return;
-            } catch (RefusalException e) {
+            } catch (IllegalStateException e) {
+                // A restore whose workers are all refused only times out.
+                if (!(e instanceof RefusalException) && region.refusals.isEmpty()) {
+                    throw e;
+                }
                 String refusal = String.valueOf(e.getMessage());
                 if (!isFailover && refusal.contains("--source-stopped") && !region.heldInputs.isEmpty()) {
                     noteWayOn("the failover again, because this region has no snapshot", refusal);

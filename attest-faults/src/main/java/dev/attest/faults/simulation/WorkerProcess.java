@@ -199,6 +199,10 @@ final class WorkerProcess {
         return Objects.requireNonNull(worker).eraseSubject(subject);
     }
 
+    boolean isStopRequested() {
+        return isStopRequested;
+    }
+
     void requestStop() {
         isStopRequested = true;
         if (worker != null) {

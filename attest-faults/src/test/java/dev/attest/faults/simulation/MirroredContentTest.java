@@ -440,8 +440,37 @@ class MirroredContentTest extends RegionTestBase {
         assertThat(sendPayment(run.target)).contains("\"total_minor\":3004,\"payment_count\":9,");
     }
 
-    private void restorePastALostImport() {
-        assertThatThrownBy(this::restoreTasks).hasMessageContaining("FAILED_RECORD");
+    /** The second import lowers the payment count, so the reuse of the ID looks like a repeated result. */
+    @Test
+    void reusedIdCountsAfterALostImportUnderALongerWindow() {
+        run = new FailoverRun(/* seed= */ 5, 1, 1);
+        long startMs = run.scheduler.getEpochMs();
+        long windowMs = 1000 * run.getWindowSeconds();
+        sendPayment(run.source, "first", startMs);
+        run.waitForSnapshots();
+        run.waitForSnapshots();
+        rejectSourceWrites();
+        run.startTarget(workload -> workload.awaitCutover(/* windowFactor= */ 2));
+        run.waitForRunningTasks(run.target);
+        run.runFor(3 * windowMs + 10_000);
+        importOpening(run.source, new Total(5_000, 10));
+        sendPayment(run.source, "reused", startMs);
+        importOpening(run.source, new Total(5_000, 0));
+        assertThat(sendPayment(run.source, "reused", startMs + windowMs + 2_000))
+                .contains("accepted");
+        run.source.stopWorkers();
+        run.mirrorAll();
+        restorePastALostImport(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan()
+                .computeHash());
+
+        importOpening(run.target, new Total(5_000, 0));
+
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":5008,\"payment_count\":4,");
+    }
+
+    private void restorePastALostImport(String... acceptedHashes) {
+        assertThatThrownBy(() -> restoreTasks(acceptedHashes)).hasMessageContaining("FAILED_RECORD");
         RecoverProcess process = run.target.createProcess();
         Topics topics = run.target.environment.getTopics();
         var topicId = run.target

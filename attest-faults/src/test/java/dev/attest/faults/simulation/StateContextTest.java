@@ -796,6 +796,40 @@ class StateContextTest {
     }
 
     @Test
+    void restoreFindsTheSnapshotsAfterARunningWorkerHasCommittedToARecreatedChangelog() {
+        first.runVersion();
+        takeLastSnapshot();
+        first.commitToRecreatedChangelog();
+        first.loseControlTopic();
+        first.loseDisk();
+        first.runCommand(Recovery::pinTopics);
+
+        restoreCompleteState();
+
+        assertThat(first.processRecord()).isEqualTo("[12]");
+    }
+
+    @Test
+    @KnownBug("the losses of the failover")
+    void failoverLocatesAnInputThatWasAddedAgainAfterTheSnapshot() {
+        first.runVersion();
+        first.runVersion(SECOND_INPUT);
+        first.runVersion();
+        first.runFor(45_000);
+        failWrites(key -> key.endsWith(".run") || key.endsWith(".manifest"));
+        first.startWorker(SECOND_INPUT);
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT, SECOND_INPUT);
+        new SimulatedMirror(first.region.getCluster(), second.region.getCluster())
+                .copyRecords(new TopicPartition(VersionedRegion.SECOND_INPUT, 0), Long.MAX_VALUE);
+        copyTopics(second);
+
+        assertThat(second.restore(/* isFailover= */ true))
+                .as("the losses of the failover")
+                .isEmpty();
+    }
+
+    @Test
     void failoverWaitsForTheWorkersThatARepinHasStopped() {
         first.runVersion();
         VersionedRegion second = failOverWithoutSnapshots(HELD_INPUT);

@@ -140,7 +140,8 @@ public final class PaymentsLifeModel extends LifeModel {
                     ? getVersion() > 0
                     : kind == Loss.Kind.MISSING_IMPORTS && hasDoubtedImport();
         }
-        // A replay decides otherwise only for the retry of an ID that was imported, or has had a shorter window.
+        // A replay decides otherwise only for the retry of an ID that was imported, or has had a shorter window,
+        // or after a printed late expiry by an import.
         Map<List<String>, Integer> firstNumbers = new HashMap<>();
         imports.forEach((id, imported) -> firstNumbers.put(id, imported.firstNumber));
         for (SentRecord record : getRecords()) {
@@ -148,7 +149,7 @@ public final class PaymentsLifeModel extends LifeModel {
             Integer firstNumber = firstNumbers.putIfAbsent(id, record.number());
             if (firstNumber != null && getTask(record.key()) == task && isNamed.test(record.number())) {
                 boolean hasShorterWindow = getMinWindowSeconds(firstNumber) < maxWindowsSeconds.get(getVersion());
-                if (hasShorterWindow || imports.containsKey(id)) {
+                if (hasShorterWindow || imports.containsKey(id) || timelyNumbers.containsKey(task)) {
                     excusedIds.add(new ExcusedId(
                             record.key(), record.id(), listResults(task).size()));
                 }
