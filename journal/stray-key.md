@@ -19,6 +19,8 @@ Only a later record, in another task, separates them. To halt there, the first t
 
 **The first way on lost state.** The halt advised `withAnyPartitionCount()`. Its stage places keys by murmur2, so with another hash the step needed a new name and an empty store. `withCustomPartitioner()` only turns the check off (`SourcePartitionsTest#declarationOfACustomPartitionerEndsTheHaltAndKeepsAllState`, with all three hashes).
 
+**An empty key halted a healthy job.** A model tester found that librdkafka sends an empty key to a random partition, so three of four tasks of a join halted. While its hash is a candidate, an empty key now neither halts a task nor counts as evidence (`SourcePartitionsTest#emptyKeyInAnyPartitionNeitherHaltsNorEndsTheCheck`).
+
 **What stays open.**
 
 | Case | The other history, which must not halt |

@@ -265,6 +265,29 @@ class SourcePartitionsTest {
         assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT + 1);
     }
 
+    /** The default partitioner of librdkafka chooses a random partition for an empty key. */
+    @Test
+    void emptyKeyInAnyPartitionNeitherHaltsNorEndsTheCheck() {
+        TestDriver driver = new TestDriver(createCountJob(INPUT), 2);
+        for (int index = 0; index < KEY_COUNT; index++) {
+            String key = "key-" + index;
+            driver.sendToPartition(INPUT, Partitioner.CRC32.selectPartition(key.getBytes(UTF_8), 2), key, "", 1);
+        }
+        IntStream.range(0, 2).forEach(partition -> driver.sendToPartition(INPUT, partition, "", "", 1));
+        assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT + 2);
+
+        driver.sendToPartition(INPUT, 1, findKeyOfPartition0(), "", 1);
+        assertThatThrownBy(driver::processInput).hasMessageContaining("second state");
+    }
+
+    private static String findKeyOfPartition0() {
+        return IntStream.range(0, KEY_COUNT)
+                .mapToObj(index -> "key-" + index)
+                .filter(key -> Partitioner.CRC32.selectPartition(key.getBytes(UTF_8), 2) == 0)
+                .findFirst()
+                .orElseThrow();
+    }
+
     private static Application createCountJob(Topic<String, String> input) {
         StreamsBuilder job = new StreamsBuilder();
         job.stream(input).count("counts").toStream().mapValues(String::valueOf).to(OUTPUT);

@@ -5,22 +5,35 @@ import dev.attest.api.TransientException;
 import dev.attest.program.PartitionerCandidates;
 import dev.attest.runtime.Stall;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a key get state in this task only if every candidate of the application puts it here. The candidates only shrink
  * and one always remains, so no two tasks admit the same key ({@code journal/unlearned-partitioner.md}).
  */
 final class CandidateGate {
+    private static final String ATTRIBUTE_NAME = "unverified-partitioner";
+
     private final PartitionerCandidates candidates;
     private final Partitioner configured;
     private final TaskScope scope;
     private final BooleanSupplier pollOwnSeed;
 
+    /** The partitioner with which the task has run while no candidate vouched for its state. It outlasts the control topic. */
+    private @Nullable Partitioner unverified;
+
     /** {@code pollOwnSeed} returns whether the candidates reflect this task's state. */
     CandidateGate(
-            PartitionerCandidates candidates, Partitioner configured, TaskScope scope, BooleanSupplier pollOwnSeed) {
+            PartitionerCandidates candidates,
+            Partitioner configured,
+            TaskScope scope,
+            BooleanSupplier pollOwnSeed,
+            Map<String, String> attributes) {
+        String committed = attributes.get(ATTRIBUTE_NAME);
+        unverified = committed == null ? null : Partitioner.valueOf(committed);
         this.candidates = configured == Partitioner.ANY ? PartitionerCandidates.UNCHECKED : candidates;
         this.configured = configured;
         this.scope = scope;
@@ -65,15 +78,34 @@ final class CandidateGate {
     /** Fails the current call if the state fits another hash than the named one, which then may decide on no key. */
     void checkNamedPartitioner() {
         List<Partitioner> hashes = candidates.getHashes();
-        if (hashes.isEmpty() || (hashes.size() == 1 && hashes.get(0) == configured)) {
-            return;
+        if (!hashes.isEmpty() && (unverified != null || !hashes.equals(List.of(configured)))) {
+            hashes = requireSeededHashes();
         }
-        hashes = requireSeededHashes();
+        if (fitsNoCandidate() && unverified != null && unverified != configured) {
+            throw failCall("partitioner " + configured
+                    + " is refused: the state fits no hash, and has been written with another value. Restart the workers with --partitioner "
+                    + unverified);
+        }
         if (!hashes.isEmpty() && !hashes.contains(configured)) {
             throw failCall("partitioner " + configured
                     + " is refused: the state has keys that it puts in other partitions. Restart the workers with --partitioner "
                     + hashes.get(0) + ", or with --partitioner any");
         }
+    }
+
+    private boolean fitsNoCandidate() {
+        return !candidates.equals(PartitionerCandidates.UNCHECKED) && !isEnforced();
+    }
+
+    void saveAttribute(Map<String, String> attributes) {
+        if (configured == Partitioner.ANY || (unverified == null && fitsNoCandidate())) {
+            unverified = configured;
+        } else if (unverified != null
+                && isEnforced()
+                && candidates.pollUnseededTask().isEmpty()) {
+            unverified = null;
+        }
+        attributes.compute(ATTRIBUTE_NAME, (name, previous) -> unverified == null ? null : unverified.name());
     }
 
     private boolean isRoutedHereByAll(List<Partitioner> hashes, byte[] key) {

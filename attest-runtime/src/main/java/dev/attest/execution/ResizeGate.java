@@ -79,6 +79,10 @@ final class ResizeGate {
             return null;
         }
         confirmation.requireAnswer();
+        if (key.length == 0 && evidence.getCandidates().contains(Partitioner.CRC32)) {
+            // The default partitioner of librdkafka chooses a random partition for an empty key.
+            return null;
+        }
         String misrouting = partitions.findMisrouting(
                 evidence, context.queries().getPartitionerCandidates().getHashes(), key);
         if (misrouting == null

@@ -59,7 +59,7 @@ final class StatePartitionCheck implements PartitionCheck {
         this.partitionCount = partitionCount;
         evidence = new PartitionerEvidence(ATTRIBUTE_NAME, scope.getPartition(), partitionCount);
         candidates = queries.getPartitionerCandidates();
-        gate = new CandidateGate(candidates, configured, scope, this::pollSeed);
+        gate = new CandidateGate(candidates, configured, scope, this::pollSeed, attributes);
         store = scope.getEntries(StoreLayout.getName(binding.store()));
         StoreCodec<K> keys =
                 scope.getStores().bind(binding.store(), binding.store().keySerde());
@@ -221,6 +221,7 @@ final class StatePartitionCheck implements PartitionCheck {
     void saveAttributes(Map<String, String> attributes) {
         if (!isScanning() && partitionCount > 1) {
             evidence.saveAttribute(attributes);
+            gate.saveAttribute(attributes);
         }
     }
 

@@ -183,6 +183,44 @@ class CandidateSetTest {
     }
 
     @Test
+    void newNameOnAStateThatFitsNoCandidateRejectsNothingAfterALostControlTopic() {
+        deployment.deploy(defineChecked(Partitioner.ANY), 0);
+        processKey(findKey(0, 0, 0), 1);
+        processKey(KEY, 3);
+        recreateControlTopic();
+        String customKey = findKey(2, 3, 3);
+        sendKey(customKey, 3);
+        deployment.deploy(defineChecked(MURMUR2), 0);
+
+        assertThat(deployment.readValues(OUTPUT.name(), 3)).containsExactly(KEY);
+        assertThatThrownBy(deployment.getWorker(0)::throwNextHalt)
+                .hasMessageContainingAll("murmur2 is refused", "--partitioner any");
+
+        deployment.deploy(defineChecked(Partitioner.ANY), 0);
+        assertThat(deployment.readValues(OUTPUT.name(), 3)).containsExactly(KEY, customKey);
+    }
+
+    @Test
+    void formerNameOnAStateThatFitsNoCandidateKeepsRunningAfterALostControlTopic() {
+        deployment.deploy(defineUnchecked(), 0);
+        processKey(findKey(0, 0, 0), 1);
+        recreateControlTopic();
+        deployment.deploy(defineChecked(MURMUR2), 0);
+        processKey(findKey(3, 0, 0), 3);
+        recreateControlTopic();
+        sendKey(KEY, 3);
+        deployment.deploy(defineChecked(MURMUR2), 0);
+
+        assertThat(deployment.readValues(OUTPUT.name(), 3)).endsWith("rejected");
+
+        recreateControlTopic();
+        sendKey(findKey(3, 2, 2), 3);
+        deployment.deploy(defineChecked(CRC32), 0);
+        assertThatThrownBy(deployment.getWorker(0)::throwNextHalt)
+                .hasMessageContainingAll("crc32 is refused", "--partitioner murmur2");
+    }
+
+    @Test
     void contradictedNameAfterALostControlTopicNeitherAcceptsNorRejects() {
         deployment.deploy(defineChecked(LEARNED), 0);
         processKey(KEY, 0);
