@@ -10,4 +10,6 @@ Found by a model tester. Two payments applications wrote one output. After an ex
 
 **Remainder.** Neither a failover nor a restore in place is exact beside another writer (`restoreInPlaceBesideAnotherApplicationIsExact` is a known bug). A writer that none of those 1,000 results shows is missed if all its results follow the task's last one, at slightly higher offsets.
 
-No check can exclude that. In history A, the task accepts a payment of a new merchant at its next offset, and the mirror copies the result but not the payment. In history B, another application writes its first result there, for the same offset of its own input. The second cluster and the snapshots have the same bytes in both. A needs the result in the state, and B does not. Only a result that names its application would separate them, which changes what every reader gets.
+[An attempt](../experiments/erasure-and-restore-attempts/README.md) left out each result beyond the state's position that no record of the retained input explains. The restore in place became exact. But the results of payments that the input had lost were left out too: three tests of `StateCoverageTest` then got no printed loss, and one of `ResultAlignmentTest` no refusal.
+
+No check can exclude the missed writer. In history A, the task accepts a payment of a new merchant at its next offset, and the mirror copies the result but not the payment. In history B, another application writes its first result there, for the same offset of its own input. The second cluster and the snapshots have the same bytes in both. A needs the result in the state, and B does not. Only a result that names its application would separate them, which changes what every reader gets.

@@ -50,4 +50,4 @@ constant from the backup's offset on. It still needs `--old-input-drained`, beca
 
 ## A foreign transaction in the output
 
-The audit could halt a task at the first committed transaction of another producer in its output partition. That was examined and not built. In history A, the paused old producer repeats a result there. In history B, a second system shares the topic, which is permitted. The old system's format is unknown, so its records cannot be told from the other's, and B would halt for good. In A the halt would come after the repeat, and would stop the right writer instead of the wrong one. `RestoreSimulationTest.resultOfAnUnidentifiedOldProducerHaltsTheTask` is a known bug.
+The audit could halt a task at the first committed transaction of another producer in its output partition. [An attempt](../experiments/erasure-and-restore-attempts/README.md) did so once the stable offset had passed the task's last transaction. It halted the task at the repeated result, and equally at a record of an unrelated system. In history A, the paused old producer repeats a result there. In history B, a second system shares the topic, which is permitted. The old system's format is unknown, so its records cannot be told from the other's, and B would halt for good. In A the halt would come after the repeat, and would stop the right writer instead of the wrong one. `RestoreSimulationTest.resultOfAnUnidentifiedOldProducerHaltsTheTask` is a known bug.
