@@ -15,6 +15,8 @@
 | After two failovers, a replay differed, and a total had the amount of a retry | A result whose payment was not mirrored was paired with that retry, as if the mirror had replaced its timestamp | The first such record is paired only if no result has its timestamp | `MirroredContentTest.retryIsNotReplayedInPlaceOfAnUnmirroredPayment` |
 | A replay under a longer window differed. After its acceptance, an opening balance was refused | It took a reused ID for a duplicate | A failover imports those results instead, as it does for an input with added partitions | `MirroredContentTest.mirroredResultRenewsAnIdThatIsPresent` |
 | After a lost import and a longer window, the repeated import gave a total that lacked one payment | The lower count and the present ID made a reuse look like a repeated result | After a lost import, a result is no repeat if its ID has an earlier time | `MirroredContentTest.reusedIdCountsAfterALostImportUnderALongerWindow` |
+| A failover took the snapshot of a former changelog, and undid an erasure | A repin without access to the store had lost the predecessors. The snapshots' times, from wrong clocks, then ordered the changelogs | The stored contexts add to the predecessors in the manifests | `StateContextTest.storedChangelogKeepsThePredecessorsThatItsManifestsHaveLost` |
+| A second failover repeated an erasure after the records of the region in between | The first mirror had ended before the erasure's tail, so every mirrored record seemed to precede it | If another region has repeated the erasure, the first record after its stream time ends the search | `StateContextTest.secondFailoverKeepsAnErasureBeforeTheRecordsOfTheRegionInBetween` |
 
 ## Refusals and needless losses
 
@@ -23,6 +25,7 @@
 | A second region without snapshots lost its changelog under running workers, and every restore was refused | A worker had committed to the new topic, so the task seemed to have run there | A failover deletes this cluster's commits of a halted task if they cannot rebuild it | `StateContextTest.failoverIsRepeatedAfterARunningWorkerHasCommittedToARecreatedChangelog` |
 | After the same with a lost control topic, a restore in place offered only an empty state | For the same reason, the application seemed new | Such a task counts as one without a commit | `StateContextTest.restoreFindsTheSnapshotsAfterARunningWorkerHasCommittedToARecreatedChangelog` |
 | "no worker has defined the application" | The failover began before the workers had restarted after the repin | It waits for their definition, for up to 90 s | `StateContextTest.failoverWaitsForTheWorkersThatARepinHasStopped` |
+| A restore in place offered to repeat the results of a task whose snapshot preceded its first one | The same: only the workers name its output | The same wait | `MirroredContentTest.restoreInPlaceWaitsForTheWorkersThatARepinHasStopped` |
 | A worker was refused because level 2 was held | It started between the hold and the restored level | The level precedes the hold. Level 3 alone was tried first, but a job with a start position needs level 4 | `LevelRestorationTest` |
 | `recover` could not order two disks with equal positions | One had kept the commits that an earlier restore abandoned | A state of the last pinned changelog follows one of a replaced changelog | `StateContextTest.diskOfAReplacedChangelogPrecedesTheRestoredState` |
 

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -33,6 +34,9 @@ final class ErasureSearch {
     private long stateTimeMs;
     private boolean isCertain = true;
 
+    /** The erasures that a region in between has repeated. Its records can follow a copy that ends before such an erasure. */
+    private Set<UUID> repeatedIds = Set.of();
+
     /**
      * @param startOffset where the task continues, with the stream time {@code stateTimeMs}
      * @param mirrorIds the producers that are known to copy the former topic. It is empty for a topic that does not continue that one
@@ -52,6 +56,10 @@ final class ErasureSearch {
         this.mirrorIds = mirrorIds;
         isKeyedBySubject = TaskResults.findFormat(log) != null;
         skipped.forEach(range -> skippedEnds.put(range.start(), range.end()));
+    }
+
+    void setRepeatedIds(Set<UUID> erasureIds) {
+        repeatedIds = erasureIds;
     }
 
     /**
@@ -124,6 +132,8 @@ final class ErasureSearch {
                             || !mayBeOfSubject(record, tombstone);
                 } else if (isWithinTail) {
                     return OptionalLong.empty();
+                } else if (repeatedIds.contains(tombstone.id()) && record.timestamp() > tombstone.streamTimeMs()) {
+                    return OptionalLong.of(offset);
                 } else {
                     offset = record.offset() + 1;
                 }

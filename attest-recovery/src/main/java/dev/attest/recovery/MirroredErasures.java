@@ -19,9 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,9 @@ final class MirroredErasures {
     /** By {@link Located#importIndex}, the offset of that import. */
     private final Map<Long, Long> importOffsets = new HashMap<>();
 
+    /** Of the erasures that are stored with the positions of several clusters. */
+    private final Set<UUID> repeatedIds;
+
     /** Whether the offsets in the results so far have gone back, as after an earlier failover. */
     private boolean hasLaterCluster;
 
@@ -65,6 +70,16 @@ final class MirroredErasures {
             Map<TopicPartition, OffsetRange> inputRanges) {
         this.task = task;
         this.snapshotProgress = snapshotProgress;
+        repeatedIds = erasures.stream()
+                .filter(erasure -> erasure.partition() == task)
+                .collect(Collectors.groupingBy(
+                        erasure -> erasure.tombstone().id(),
+                        Collectors.mapping(erasure -> erasure.tombstone().positions(), Collectors.toSet())))
+                .entrySet()
+                .stream()
+                .filter(entry -> entry.getValue().size() > 1)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
         inputRanges.forEach((input, range) -> {
             offsets.put(input, range.start());
             sourcePositions.put(
@@ -193,6 +208,7 @@ final class MirroredErasures {
                         snapshotProgress.streamTimeMs(),
                         writers.listMirrorIds(input, offset),
                         skippedRanges.getOrDefault(input, List.of()))));
+        searches.values().forEach(search -> search.setRepeatedIds(repeatedIds));
         while (!unlocated.isEmpty()) {
             StoredErasure erasure = unlocated.remove();
             Map<TopicPartition, Long> found = new HashMap<>();

@@ -187,7 +187,7 @@ public final class Recovery {
                 log -> new MirrorRestore(log, source, isSourceStopped, isMirrorFirst).planTasks();
         AtomicBoolean hasWaited = new AtomicBoolean();
         runDefaultAction(log -> {
-            if (isSourceStopped && MirrorRestore.waitForDefinition(log)) {
+            if (MirrorRestore.waitForDefinition(log)) {
                 hasWaited.set(true);
             } else if (!hasWaited.get()) {
                 failover.accept(log);

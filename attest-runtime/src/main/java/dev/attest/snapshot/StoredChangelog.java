@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One changelog that has snapshots in a store, as those of one of its tasks describe it. A store can have unrelated ones under
@@ -39,14 +40,21 @@ public record StoredChangelog(
         Map<UUID, List<StoredTask>> tasksById = tasks.stream()
                 .filter(task -> !task.listConfirmations().isEmpty())
                 .collect(Collectors.groupingBy(StoredTask::changelogId, TreeMap::new, Collectors.toList()));
+        // Later manifests lack the predecessors if the control topic was lost, and its repin had no access to the
+        // store.
+        List<StoredContext> contexts = tasksById.size() < 2
+                ? List.of()
+                : StoredContext.readLatest(
+                        tasks.get(0).objects().store(), tasks.get(0).applicationId());
         List<StoredChangelog> changelogs = new ArrayList<>();
         for (List<StoredTask> group : tasksById.values()) {
-            changelogs.add(readChangelog(group));
+            changelogs.add(readChangelog(group, contexts));
         }
         return changelogs;
     }
 
-    private static StoredChangelog readChangelog(List<StoredTask> tasks) throws IOException {
+    private static StoredChangelog readChangelog(List<StoredTask> tasks, List<StoredContext> contexts)
+            throws IOException {
         StoredTask first = tasks.get(0);
         Optional<ChangelogIndex.Takeover> takeover =
                 new ChangelogIndex(first.objects().store(), first.applicationId()).findTakeover(first.changelogId());
@@ -59,7 +67,13 @@ public record StoredChangelog(
                 return new StoredChangelog(
                         task.changelogId(),
                         Optional.of(latest.checkpoint().identity().clusterId()),
-                        Set.copyOf(latest.manifest().replacedChangelogs()),
+                        Stream.concat(
+                                        latest.manifest().replacedChangelogs().stream(),
+                                        contexts.stream()
+                                                .filter(context ->
+                                                        context.changelogId().equals(task.changelogId()))
+                                                .flatMap(context -> context.replacedChangelogs().stream()))
+                                .collect(Collectors.toUnmodifiableSet()),
                         Set.copyOf(latest.getCommit().progress().topicIds().values()),
                         latest.manifest().earlier().stream()
                                 .mapToLong(entry -> entry.timeMs())

@@ -65,6 +65,12 @@ record LifeDeployments(LifeRun run, LifeFailovers failovers) {
         }
     }
 
+    /** Until then, a starting worker resolves the end of an added input again. */
+    private boolean areInputsAgreed() {
+        var agreement = ChangingJobRun.readControl(run.region.environment).getAgreement();
+        return agreement != null && run.job.listInputs().stream().allMatch(agreement.getDefinition()::isInput);
+    }
+
     /** Restarts one worker at a time, and returns once the current version has given a result. */
     private void restartWorkers() {
         run.region.setApplication(run.job.createApplication(run.region.heldInputs));
@@ -73,7 +79,7 @@ record LifeDeployments(LifeRun run, LifeFailovers failovers) {
                 run.region.getCluster(), LifeJob.INPUT, run.scheduler.drawElement(run.producer.keys));
         run.region.runFor(LifeRun.MARKER_DELAY_MS);
         long removalTimeMs = run.scheduler.getMonotonicMs() + ABSENCE_TIMEOUT_MS;
-        BooleanSupplier hasEnded = () -> !run.region.refusals.isEmpty() || run.checkResults();
+        BooleanSupplier hasEnded = () -> !run.region.refusals.isEmpty() || (run.checkResults() && areInputsAgreed());
         run.region.waitUntil(
                 "the deployment", () -> hasEnded.getAsBoolean() || run.scheduler.getMonotonicMs() > removalTimeMs);
         if (!hasEnded.getAsBoolean() && run.region.hasReplacedDisk()) {

@@ -18,6 +18,7 @@ import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
 import dev.attest.program.RecordId;
+import dev.attest.recovery.Recovery;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
 import java.util.List;
@@ -438,6 +439,25 @@ class MirroredContentTest extends RegionTestBase {
         }
 
         assertThat(sendPayment(run.target)).contains("\"total_minor\":3004,\"payment_count\":9,");
+    }
+
+    /** Only the workers name the output of a task whose snapshot precedes its first result. */
+    @Test
+    void restoreInPlaceWaitsForTheWorkersThatARepinHasStopped() {
+        run = new FailoverRun(/* seed= */ 5, 1, 1);
+        run.waitForSnapshots();
+        rejectSourceWrites();
+        sendPayment(run.source);
+        loseChangelog(run.source, /* losesControl= */ true);
+        run.source.stopWorkers();
+        run.source.createProcess().runCommand(Set.of(), Recovery::pinTopics);
+        run.scheduler.schedule(10_000, run.source::startWorkers);
+
+        assertThat(run.source.runRestore(/* isSourceStopped= */ false, Set.of(), NO_CRASH))
+                .isTrue();
+
+        assertThat(sendPayment(run.source)).contains("\"total_minor\":4,");
+        assertThat(run.source.readRecords(Region.OUTPUT, 0)).hasSize(2);
     }
 
     /** The second import lowers the payment count, so the reuse of the ID looks like a repeated result. */

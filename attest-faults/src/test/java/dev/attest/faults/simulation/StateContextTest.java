@@ -25,6 +25,7 @@ import dev.attest.recovery.Resume;
 import dev.attest.recovery.SnapshotSource;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.Stall;
+import dev.attest.snapshot.StoredChangelog;
 import dev.attest.snapshot.StoredErasure;
 import dev.attest.snapshot.StoredTask;
 import dev.attest.store.FeatureLevel;
@@ -827,6 +828,55 @@ class StateContextTest {
         assertThat(second.restore(/* isFailover= */ true))
                 .as("the losses of the failover")
                 .isEmpty();
+    }
+
+    @Test
+    void secondFailoverKeepsAnErasureBeforeTheRecordsOfTheRegionInBetween() {
+        first.runVersion();
+        first.runFor(45_000);
+        failWrites(key -> key.endsWith(".run") || key.endsWith(".manifest"));
+        first.processRecords(Region.INPUT, 1_500);
+        eraseKey(first);
+        first.stopWorker();
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+        SimulatedMirror mirror = new SimulatedMirror(first.region.getCluster(), second.region.getCluster());
+        first.region.listMirroredPartitions().forEach(partition -> mirror.copyRecords(partition, 15));
+        second.runFor(5_000);
+        second.region.isMirrorFirst = true;
+        second.restore(/* isFailover= */ true);
+        second.advanceEventTime(2_000);
+        assertThat(second.processRecords(Region.INPUT, 3)).isEqualTo("[3]");
+        second.stopWorker();
+        VersionedRegion third = new VersionedRegion(template);
+        third.startWorker(HELD_INPUT);
+        SimulatedMirror nextMirror = new SimulatedMirror(second.region.getCluster(), third.region.getCluster());
+        second.region.listMirroredPartitions().forEach(partition -> nextMirror.copyRecords(partition, Long.MAX_VALUE));
+        third.runFor(5_000);
+        third.region.isMirrorFirst = true;
+
+        third.restore(/* isFailover= */ true);
+
+        assertThat(third.processRecord()).isEqualTo("[4]");
+    }
+
+    @Test
+    void storedChangelogKeepsThePredecessorsThatItsManifestsHaveLost() throws IOException {
+        first.runVersion();
+        takeLastSnapshot();
+        var formerId = first.region.getChangelogId();
+        first.loseChangelog();
+        first.recover();
+        first.startWorker();
+        first.loseControlTopic();
+        bucket.runDuringOutage(first::recover);
+        first.runVersion();
+        first.runFor(45_000);
+
+        assertThat(StoredChangelog.readAll(listStoredTasks()))
+                .filteredOn(changelog -> changelog.id().equals(first.region.getChangelogId()))
+                .singleElement()
+                .satisfies(changelog -> assertThat(changelog.predecessorIds()).containsExactly(formerId));
     }
 
     @Test

@@ -202,6 +202,10 @@ final class VersionedRegion {
         machine.replaceDisk(StateDisk.createEmpty(region.environment.drawSeed()));
     }
 
+    void advanceEventTime(int durationMs) {
+        sentCount += durationMs;
+    }
+
     void sendRecords(String topic, int count) {
         for (int index = 0; index < count; index++) {
             region.getCluster()
