@@ -15,7 +15,7 @@ That first version still halted 2 of 12 tasks on a real broker. From the code: a
 
 **Tests.** `ResultAttributionTest#stopOfAllWorkersAuditsEveryResult` and `#stopUnderLoadAuditsEveryOffset`.
 
-That rule is not enforced at the append. A last round that began while another worker was placed ends once that one's claim is read. The round of a closing worker continues, as it always has: ending it too halted a task in the second test. So the unsafe order above remains possible if the successor's first commit is then lost.
+A last round that began while another worker was placed ends once that one's claim is read. The round of a closing worker continues: ending it too halted a task in the second test. [A check before each checkpoint](checkpoint-of-a-former-owner.md) excludes the unsafe order.
 
 **Cost.** A stop takes up to one acquisition and one empty commit longer.
 

@@ -56,7 +56,7 @@ All have the stricter oracle. A run has a needless acceptance if its results are
 | | Dense | 3,156 | 6 | 4 | 402 | 4 |
 | | Snapshots | 2,364 | 1 | 1 | not recorded | not recorded |
 
-The last three rows show no lower rate of wrong results than before the check. Their seeds are not diagnosed. Results repeat or are missing in 26003438 (`--damage '.*'`), in 27001003, 27001354, 27002098 and 27002144 (with `--dense`), and in 28000969 (with `--snapshots`). Input waits in 26001368 and 27002153, a halt has no recovery in 27003004, and 26006220 timed out in the oracle.
+The last three rows show no lower rate of wrong results than before the check. Of their ten failures, [three were wrong results of the product](deleted-evidence-of-a-first-start.md), and none of those passed this check: no task had halted.
 
 | Seed | Cause | Fix and test |
 | --- | --- | --- |
@@ -66,7 +66,7 @@ The last three rows show no lower rate of wrong results than before the check. T
 | 23002491 | The start of a recreated input equalled the position, so no resume committed the new topic ID | It does. `IncompleteEvidenceTest` |
 | 25000134 | A worker found a tear in an output without an index, and `recover` did not search there | Both search the same outputs. `TornTransactionTest` |
 | 20000517, 20001292, 21000249 | The simulated operator moved positions on a mirror without a repin. The wide excuse for refusals had hidden that | The operator pins first |
-| 23002024 | Skewed clocks stalled a task before any damage, and the simulated operator corrects them only afterwards | Open, in the simulation |
+| 23002024 | Skewed clocks stalled a task before any damage, and the simulated operator did not correct them | [Probably its rule](deleted-evidence-of-a-first-start.md#the-other-seeds) |
 | 23000090, 23000892, 23001785 | The model or the oracle needed over 120 s | Not diagnosed |
 
 **Wrong guess.** That the consumer group's later offsets always show lost commits. An operator's move back leaves them ahead too, which made the resume of a library job unverified.

@@ -66,6 +66,9 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
             Predecessors predecessors = observer.get();
             review.checkRisk(Risk.SHORTER_WINDOW, () -> predecessors.describeLongerWindow(replay.getStartOffsets()));
             review.checkRisk(Risk.MISSING_IMPORTS, () -> predecessors.describeMissingImports(replay.getStartOffsets()));
+            if (!restore.hasBackup()) {
+                review.checkRisk(Risk.REPEATED_RESULTS, () -> describeProcessedInput(predecessors.getOwnOutput()));
+            }
             if (!followsGroup && !restore.getProperties().containsKey(RestoreState.IMPORTED)) {
                 review.checkRisk(Risk.DIFFERENT_RESULTS, () -> describeLostTotals(predecessors.getOwnOutput()));
             }
@@ -125,6 +128,32 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
                         unused -> "The application has no imported rows, but topic " + output
                                 + " has results of payments that it will not read. Unless those are another application's, its totals would lack them."
                                 + " If the application has lost its topics, recover it from its disks, its snapshots or a backup");
+    }
+
+    /** The workers of a waiting region ignore their own group's offsets, and replace them once the replay begins. */
+    private Optional<String> describeProcessedInput(String output) {
+        TopicView input = replay.input();
+        String groupId = replay.tasks().getApplicationId();
+        Map<Integer, Long> groupOffsets = input.fetchGroupOffsets(groupId);
+        List<SnapshotPosition> processed = replay.positions().stream()
+                .filter(position -> phases.getHandover(position.partition()).equals(HandoverState.HELD)
+                        && groupOffsets.getOrDefault(position.partition(), 0L) > position.nextOffset())
+                .toList();
+        if (processed.isEmpty()) {
+            return Optional.empty();
+        }
+        ResultScan scan = new ResultScan(input, processed, replay.getStartOffsets());
+        scan.scanTopicEnd(output);
+        return processed.stream()
+                .map(SnapshotPosition::partition)
+                .filter(partition -> input.hasRecord(
+                        partition, scan.getEndOffsets()[partition], groupOffsets.getOrDefault(partition, 0L)))
+                .findFirst()
+                .map(
+                        partition -> "Consumer group " + groupId + " shows that this application has already processed "
+                                + input.getPartition(partition) + " up to offset " + groupOffsets.get(partition)
+                                + ", and topic " + output
+                                + " lacks those results. If it has run in another region or lost its topics, run 'attest restore' or recover it from its disks");
     }
 
     private void commitRequest(ImportBatch request) {

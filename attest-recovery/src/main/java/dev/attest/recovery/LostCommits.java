@@ -116,6 +116,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean 
         }
         List<String> sharedTopics = listSharedTopics(source, control, description);
         check.startSharedSearch(scope.join(), sharedTopics);
+        check.checkFirstStart(control);
 
         reader.waitWhileAdvancing(scheduling, check::pollSearches);
         var groupOffsets =

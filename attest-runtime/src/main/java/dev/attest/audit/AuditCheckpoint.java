@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * States that the results of a task's transactions below the changelog offset {@code position} were present and committed.
- * That stays true whoever writes it, so it is appended outside any transaction, as records that each have some anchors.
+ * That stays true whoever writes it, so it is appended outside any transaction, as records that each have some anchors. Those
+ * also bound later results, so they must have been read before any successor's barrier.
  *
  * @param electionCount a {@link PartitionMonitor#getElectionCount} from before every later transaction
  * @param anchorCount the number of anchors in all records of this checkpoint

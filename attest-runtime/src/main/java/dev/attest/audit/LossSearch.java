@@ -29,6 +29,21 @@ final class LossSearch {
     private static final Logger LOGGER = LoggerFactory.getLogger(LossSearch.class);
     private static final long MARKER_TIMEOUT_MS = 10_000;
 
+    /** Without a checkpoint, this many offsets count as unaudited. That is over three rounds of a task at 40,000 results/s. */
+    private static final long MAX_UNANCHORED_DISTANCE = 1 << 22;
+
+    /** The first batch of a transaction without an index, and the coordinator epoch of its producer's previous commit marker, or 0. */
+    private record Suspect(BatchHeader batch, int coordinatorEpoch) {
+        /** An abort follows a confirmed commit only after an election of the partition's leader or of the coordinator. */
+        boolean mayBeLost(Trace trace, Span span) {
+            BatchHeader marker = trace.marker();
+            return !trace.isCommitted()
+                    && (marker == null
+                            || marker.baseOffset() >= span.epochEnd()
+                            || marker.coordinatorEpoch() != coordinatorEpoch);
+        }
+    }
+
     /**
      * The transactions from the changelog offset {@code changelogStart} up to {@code changelogEnd}.
      *
@@ -149,46 +164,61 @@ final class LossSearch {
 
     /** Without their indexes, nothing shows that the unaudited transactions of {@code span} have survived an election, or that an aborted one is not theirs. */
     private CompletableFuture<Void> checkDeletedTransactions(Span span) {
-        boolean hasElection = span.endOffset() > span.epochEnd();
-        boolean isBounded = auditedOffset >= 0 && span.endOffset() < Long.MAX_VALUE;
-        return span.isAudited() || !(hasElection || isBounded)
+        return span.isAudited()
                 ? completedFuture(null)
                 : history.hasUnauditedGap(span.changelogStart())
                         .thenCompose(isUnaudited -> !isUnaudited
                                 ? completedFuture(Optional.<Long>empty())
-                                : hasElection
+                                : span.endOffset() > span.epochEnd()
                                         ? completedFuture(Optional.of(span.epochEnd()))
-                                        : findUncommittedOffset(span))
+                                        : history.reader
+                                                .findEndOffset(partition)
+                                                .thenCompose(end ->
+                                                        findUncommittedOffset(span, Math.min(end, span.endOffset()))))
                         .thenAccept(offset -> offset.ifPresent(
                                 found -> addLoss(0, history.endOffset, found, /* isContradicted= */ false)));
     }
 
-    /** Gives the offset of a transaction among the unaudited results of {@code span} that has not committed. */
-    private CompletableFuture<Optional<Long>> findUncommittedOffset(Span span) {
-        Deque<BatchHeader> suspects = new ArrayDeque<>();
+    /** Gives the offset of a transaction among the unaudited results of {@code span} that can have lost its commit marker or its decision. */
+    private CompletableFuture<Optional<Long>> findUncommittedOffset(Span span, long endOffset) {
+        Deque<Suspect> suspects = new ArrayDeque<>();
+        Map<Long, Integer> coordinatorEpochs = new HashMap<>();
+        long startOffset = Math.max(logStart, auditedOffset >= 0 ? auditedOffset : endOffset - MAX_UNANCHORED_DISTANCE);
         return OrphanResultSearch.scanTransactions(
                         history.reader,
                         partition,
-                        new OffsetRange(auditedOffset, span.endOffset()),
+                        new OffsetRange(Math.min(startOffset, endOffset), endOffset),
                         (page, batch) -> {},
                         trace -> {
-                            if (!trace.isCommitted()) {
-                                suspects.add(trace.batches().get(0));
+                            BatchHeader first = trace.batches().get(0);
+                            Suspect suspect = new Suspect(first, coordinatorEpochs.getOrDefault(first.producerId(), 0));
+                            if (suspect.mayBeLost(trace, span)) {
+                                suspects.add(suspect);
+                            }
+                            if (trace.isCommitted()) {
+                                coordinatorEpochs.put(
+                                        first.producerId(),
+                                        Objects.requireNonNull(trace.marker()).coordinatorEpoch());
                             }
                         })
                 // The marker can follow the range.
-                .thenCompose(done -> history.reader.repeatWhile(() -> suspects.isEmpty()
-                        ? completedFuture(false)
-                        : new BatchIndex(
-                                        history.reader,
-                                        partition,
-                                        suspects.getFirst().producerId())
-                                .waitForMarker(
-                                        suspects.getFirst().getTransactionId(),
-                                        suspects.getFirst().baseOffset(),
-                                        history.reader.getNowMs() + MARKER_TIMEOUT_MS)
-                                .thenApply(trace -> trace.isCommitted() && suspects.remove(suspects.getFirst()))))
-                .thenApply(done -> suspects.stream().findFirst().map(BatchHeader::baseOffset));
+                .thenCompose(done -> history.reader.repeatWhile(() -> {
+                    Suspect suspect = suspects.peekFirst();
+                    return suspect == null
+                            ? completedFuture(false)
+                            : new BatchIndex(
+                                            history.reader,
+                                            partition,
+                                            suspect.batch().producerId())
+                                    .waitForMarker(
+                                            suspect.batch().getTransactionId(),
+                                            suspect.batch().baseOffset(),
+                                            history.reader.getNowMs() + MARKER_TIMEOUT_MS)
+                                    .thenApply(trace -> !suspect.mayBeLost(trace, span) && suspects.remove(suspect));
+                }))
+                .thenApply(done -> suspects.stream()
+                        .findFirst()
+                        .map(suspect -> suspect.batch().baseOffset()));
     }
 
     private boolean needsPredecessor() {

@@ -7,6 +7,7 @@ import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.OutputHeader;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
 import dev.attest.control.HaltCause;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.PublishedCommit;
@@ -209,6 +210,17 @@ public final class LostCommitCheck {
                                     || !scope.listProducerIds(changelog).isEmpty()
                             ? 0
                             : -1));
+        }
+    }
+
+    /** Only the {@link dev.attest.control.FirstStartCheck}'s halt tells a task whose changelog was lost from a new one, so its absence must be certain. */
+    public void checkFirstStart(ControlView control) {
+        if (lacksFirstBaseline && control.hasDeletedRecords()) {
+            lastSearches.add(completedFuture(Optional.of(new LogDamageException(
+                    new HaltCause.LostCommits(),
+                    changelog
+                            + " has no commit, and Kafka has deleted records of the control topic, so the task can have had"
+                            + " commits that are lost"))));
         }
     }
 

@@ -3,9 +3,11 @@ package dev.attest.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.attest.audit.PartitionMonitor.PartitionRange;
+import dev.attest.changelog.Barrier;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.ControlView;
+import dev.attest.log.BatchHeader;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.TransactionWriter;
@@ -24,6 +26,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -56,6 +60,9 @@ public final class TaskAudit {
 
     /** It also does so this long after the last one if any output has grown, so that those offsets can expire. A short truncation delay lowers it. */
     private static final long MAX_IDLE_INTERVAL_MS = 600_000;
+
+    /** For this long after a commit, a checkpoint waits for the next one. */
+    private static final long MAX_BUSY_GAP_MS = 3_000;
 
     private static final double GOLDEN_RATIO = 1.618_033_988_75;
     private static final long RETRY_DELAY_MS = 5_000;
@@ -91,6 +98,7 @@ public final class TaskAudit {
     private final List<String> sharedTopics;
     private final @Nullable IndexRetention indexRetention;
     private final long barrierOffset;
+    private final long claimOffset;
 
     private final int taskCount;
     private EvidenceReader reader;
@@ -112,11 +120,13 @@ public final class TaskAudit {
     private long nextRoundMs;
     private long checkpointEndSum;
     private long renewalMs;
+    private long busyUntilMs = Long.MIN_VALUE;
     private long sealedCount;
     private long confirmedCount;
     private long electionCountAtSeal;
 
-    public TaskAudit(Changelog changelog, TaskHistory history, OutputTopics topics, Context context) {
+    public TaskAudit(Changelog changelog, TaskHistory history, long claimOffset, OutputTopics topics, Context context) {
+        this.claimOffset = claimOffset;
         this.changelog = changelog;
         this.context = context;
         scheduling = changelog.scheduling();
@@ -225,6 +235,7 @@ public final class TaskAudit {
             }
         }
         check.startSharedSearch(scope, sharedTopics);
+        check.checkFirstStart(scope.control());
     }
 
     /** Returns whether the changelog can have lost records, after the result of {@link #startAcquisition}. */
@@ -277,6 +288,7 @@ public final class TaskAudit {
     /** Notes the task's transaction, which {@code writer} has just committed. */
     public void recordCommit(TransactionWriter writer) {
         confirmedCount = sealedCount;
+        busyUntilMs = scheduling.getNowMs() + MAX_BUSY_GAP_MS;
         changelogEnd = Math.max(changelogEnd, writer.getLastEndOffset(changelog.partition()));
         for (TopicPartition partition : sealedPartitions) {
             if (outputs.getPartition(partition)
@@ -378,9 +390,16 @@ public final class TaskAudit {
                             // A transaction in flight can have results below the anchors' high watermarks, or of an
                             // earlier epoch.
                             long awaitedCount = sealedCount;
-                            return reader.waitUntil(() -> confirmedCount >= awaitedCount && currentEpochs.isDone());
+                            // The commit of a later one excludes a successor without a read.
+                            long deadlineMs =
+                                    awaitsLateMarkers && context.hasCheckpoints() ? busyUntilMs : Long.MIN_VALUE;
+                            return reader.waitUntil(() -> currentEpochs.isDone()
+                                            && (confirmedCount > awaitedCount
+                                                    || (confirmedCount == awaitedCount
+                                                            && scheduling.hasReached(deadlineMs))))
+                                    .thenApply(confirmed -> confirmedCount == awaitedCount);
                         })
-                        .thenCompose(confirmed -> appendCheckpoint(history))
+                        .thenCompose(mayHaveSuccessor -> appendCheckpoint(history, mayHaveSuccessor))
                         .thenAccept(isStored -> auditedCommit = isStored ? coveredCommit : auditedCommit);
             });
         });
@@ -407,7 +426,7 @@ public final class TaskAudit {
                 endOffset);
     }
 
-    private CompletableFuture<Boolean> appendCheckpoint(TaskHistory history) {
+    private CompletableFuture<Boolean> appendCheckpoint(TaskHistory history, boolean mayHaveSuccessor) {
         if (outputs.hasOlderWrite()) {
             nextRoundMs = Long.MIN_VALUE;
             return completedFuture(false);
@@ -422,7 +441,10 @@ public final class TaskAudit {
         if (checkpointPosition == history.endOffset || !context.hasCheckpoints()) {
             return completedFuture(true);
         }
-        return reader.waitForAttempt(outputs.appendCheckpoint(changelog.log(), history, epochs))
+        return (mayHaveSuccessor ? findLaterBarrier() : completedFuture(false))
+                .thenCompose(hasSuccessor -> hasSuccessor
+                        ? completedFuture(Optional.<Long>empty())
+                        : reader.waitForAttempt(outputs.appendCheckpoint(changelog.log(), history, epochs)))
                 .thenApply(position -> {
                     position.ifPresent(stored -> {
                         checkpointPosition = stored;
@@ -438,6 +460,27 @@ public final class TaskAudit {
                     });
                     return position.isPresent();
                 });
+    }
+
+    /**
+     * Gives whether a later claim's barrier follows this owner's last commit. A successor's results follow its barrier, so
+     * without one they are above all anchors that were read before the call, however late the checkpoint is appended.
+     */
+    private CompletableFuture<Boolean> findLaterBarrier() {
+        AtomicBoolean isFound = new AtomicBoolean();
+        AtomicLong endOffset = new AtomicLong(Long.MAX_VALUE);
+        return reader.scanPages(changelog.partition(), changelogEnd, (offset, page) -> {
+                    isFound.set(page.batches().stream()
+                            .filter(batch -> batch.kind() == BatchHeader.Kind.PLAIN)
+                            .flatMap(batch -> page.decodeRecords(batch).stream())
+                            .map(Barrier::decodeRecord)
+                            .anyMatch(barrier -> barrier != null && barrier.claimOffset() > claimOffset));
+                    return isFound.get()
+                                    || page.nextOffset() >= endOffset.accumulateAndGet(page.highWatermark(), Math::min)
+                            ? -1
+                            : page.nextOffset();
+                })
+                .thenApply(done -> isFound.get());
     }
 
     private Optional<Integer> findCurrentEpoch(TopicPartition partition) {

@@ -34,7 +34,7 @@ public record Barrier(UUID nonce, long claimOffset, UUID sessionId, int controlE
     }
 
     /** Returns null for any other record, and for a barrier of 0.1.0 or 0.2.0, which ends after {@code claimOffset}. */
-    static @Nullable Barrier decodeRecord(ConsumerRecord<byte[], byte[]> record) {
+    public static @Nullable Barrier decodeRecord(ConsumerRecord<byte[], byte[]> record) {
         if (!isBarrier(record) || record.value() == null) {
             return null;
         }

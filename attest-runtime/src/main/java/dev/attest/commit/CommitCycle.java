@@ -149,9 +149,7 @@ public final class CommitCycle implements AutoCloseable {
     /** Completes once no transaction without records can add a marker to the partitions of a task that has left. */
     public CompletableFuture<?> endIdleTransactions() {
         Session session = getReadySession();
-        return session == null
-                ? CompletableFuture.completedFuture(null)
-                : session.getProducers().endIdleTransactions();
+        return session == null ? CompletableFuture.completedFuture(null) : session.endIdleTransactions();
     }
 
     /** Commits the input that waited for the acquisition of {@code task}, without waiting for the other tasks. */

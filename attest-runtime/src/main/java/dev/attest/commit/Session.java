@@ -19,6 +19,7 @@ public final class Session {
     private final Rotation rotation = new Rotation();
     private final Queue<TearRepair> repairs = new ArrayDeque<>();
     private Producers producers;
+    private CompletableFuture<?> formerIdleEnd = CompletableFuture.completedFuture(null);
     private @Nullable String endReason;
 
     public Session(UUID id, Log log, Scheduling scheduling) {
@@ -88,6 +89,11 @@ public final class Session {
         return producers;
     }
 
+    /** Completes once the idle transactions of the present and the former producers have ended. Requires {@link #isReady}. */
+    CompletableFuture<?> endIdleTransactions() {
+        return CompletableFuture.allOf(formerIdleEnd, producers.endIdleTransactions());
+    }
+
     /** Returns why the session has ended or failed to start, or null. */
     public @Nullable String pollEndReason() {
         String failure = producers.getFailure();
@@ -101,7 +107,13 @@ public final class Session {
     boolean rotateProducers() {
         Producers next = rotation.takeProducers();
         if (next != null) {
-            producers.close();
+            // The coordinator would abort an idle transaction at its timeout, possibly after its tasks' last audit.
+            Producers former = producers;
+            formerIdleEnd = CompletableFuture.allOf(
+                    formerIdleEnd, former.endIdleTransactions().handle((done, failure) -> {
+                        former.close();
+                        return true;
+                    }));
             producers = next;
         }
         return next != null;

@@ -48,6 +48,7 @@ public final class ControlReader implements ControlView, AutoCloseable {
     private @Nullable Cursor cursor;
     private @Nullable Request<OffsetRange> endRequest;
     private volatile @Nullable String cursorFailure;
+    private volatile boolean hasDeletedRecords;
     private int lostPositionCount;
     private long reopenAtMs;
     private long lastBatchMs;
@@ -147,6 +148,7 @@ public final class ControlReader implements ControlView, AutoCloseable {
         }
         boolean isFetching = cursorFailure == null || current.getEndOffset() >= 0;
         if (endRequest != null && endRequest.poll() && hasRead(endRequest.getResult()) && isFetching) {
+            hasDeletedRecords = endRequest.getResult().start() > 0;
             endRequest = null;
             if (loading != visible) {
                 visible = loading;
@@ -277,6 +279,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     @Override
     public ControlRecord.@Nullable ConfirmedPosition findConfirmedPosition(int partition) {
         return visible.findConfirmedPosition(partition);
+    }
+
+    @Override
+    public boolean hasDeletedRecords() {
+        return hasDeletedRecords;
     }
 
     @Override

@@ -20,6 +20,11 @@ public interface ControlView {
         return false;
     }
 
+    /** Returns whether the topic starts above offset 0. Neither compaction nor the application does that, so any record can be lost. */
+    default boolean hasDeletedRecords() {
+        return false;
+    }
+
     /** Returns the same instance until a record changes the task. */
     TaskControl getTask(int partition);
 

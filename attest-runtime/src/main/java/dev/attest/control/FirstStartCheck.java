@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides why the control topic has no identity record. If the changelog has records, the control topic was lost, and
- * the claims with it. If it has none, but the consumer group, this worker's disk, the state flag, a takeover or a snapshot shows an earlier run,
+ * the claims with it. If it has none, but the consumer group, this worker's disk, the state flag, a managed input or a snapshot shows an earlier run,
  * every task is halted before the first identity record lets any worker run one.
  */
 public final class FirstStartCheck {
@@ -49,7 +49,7 @@ public final class FirstStartCheck {
     private final List<Integer> localPartitions;
     private final List<Request<OffsetRange>> requests;
     private final Request<Evidence> evidence;
-    private final Request<Optional<TopicPartition>> takeover;
+    private final Request<Optional<String>> takeover;
     private final Log log;
     private final @Nullable Supplier<CompletableFuture<Optional<String>>> snapshotSearch;
 
@@ -106,9 +106,7 @@ public final class FirstStartCheck {
         takeover = new Request<>(
                 "search the managed inputs for a takeover",
                 scheduling,
-                () -> format == null
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : new TakeoverSearch(log, format).findTakeover(managedInputs));
+                () -> new TakeoverSearch(log, format).findTakeover(managedInputs));
     }
 
     private static Stream<TopicPartition> streamPartitions(String topic, int partitionCount) {
@@ -138,8 +136,7 @@ public final class FirstStartCheck {
                     return Result.PENDING;
                 }
                 haltReason = takeover.getResult()
-                        .map(input ->
-                                HALT_REASON + input + " has the takeover of an earlier run. Since " + RECOVERY_ADVICE)
+                        .map(finding -> HALT_REASON + finding + ". Since " + RECOVERY_ADVICE)
                         .orElse(null);
             }
             if (haltReason == null) {

@@ -190,6 +190,7 @@ public final class EvidenceVerification {
             TaskAudit audit = new TaskAudit(
                     changelog,
                     history,
+                    barrier.getClaim().getClaimOffset(),
                     outputs,
                     new TaskAudit.Context(
                             partitionMonitor,

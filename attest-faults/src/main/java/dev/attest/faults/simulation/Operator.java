@@ -130,19 +130,28 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
         for (String topic : environment.getTopics().inputs().stream().sorted().toList()) {
             Map<String, Long> offsets = Map.of(topic, oracle.findProcessedEnd(new TopicPartition(topic, task)));
             try {
-                runCommand(
-                        "move-input",
-                        StateDisk.createEmpty(0),
-                        recovery -> recovery.apply(log -> {
-                            if (log.selectHalted(List.of()).contains(task)) {
-                                MoveInput.movePositions(log, List.of(task), offsets, false, ResultPolicy.EXACT);
-                            }
-                        }));
+                moveInput(task, offsets, ResultPolicy.EXACT);
             } catch (IllegalArgumentException e) {
                 // The task has no position in that topic.
                 environment.recorder().note("command refused", String.valueOf(e.getMessage()));
+            } catch (RefusalException e) {
+                if (!String.valueOf(e.getMessage()).contains("has not finished replaying the former topic")) {
+                    throw e;
+                }
+                moveInput(task, offsets, new ResultPolicy(/* mayRepeat= */ true, false, false));
             }
         }
+    }
+
+    private void moveInput(int task, Map<String, Long> offsets, ResultPolicy policy) {
+        runCommand(
+                "move-input",
+                StateDisk.createEmpty(0),
+                recovery -> recovery.apply(log -> {
+                    if (log.selectHalted(List.of()).contains(task)) {
+                        MoveInput.movePositions(log, List.of(task), offsets, false, policy);
+                    }
+                }));
     }
 
     private void runCommand(String name, StateDisk disk, Consumer<Recovery> command) {

@@ -102,9 +102,15 @@ final class ProcessObserver implements WorkerListener {
                 trigger.run();
             } else if (value instanceof ControlRecord.LeaderHeartbeatRecord) {
                 noteOtherCoordinator(offset);
-            } else if (value instanceof ControlRecord.Identity) {
-                environment.recorder().record(new Event.IdentityAppended(workerName, disk));
             }
+        }
+    }
+
+    void onStored(ProducerRecord<byte[], byte[]> record) {
+        if (record.value() != null
+                && record.topic().equals(environment.getTopics().getControl().topic())
+                && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Identity) {
+            environment.recorder().record(new Event.IdentityAppended(workerName, disk));
         }
     }
 

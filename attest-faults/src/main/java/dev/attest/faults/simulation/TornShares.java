@@ -99,6 +99,8 @@ final class TornShares {
                     .forEach(partition ->
                             environment.recorder().note("tear repaired in " + partition.topic(), "task " + task));
             outputs = torn.outputs();
+        } else {
+            history.markTransaction(task, sessionId, !isCommitted.test(changelog));
         }
         authors.put(task, author);
         contents.keySet().removeIf(isCommitted);

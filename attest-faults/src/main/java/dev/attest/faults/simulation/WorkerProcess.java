@@ -78,6 +78,7 @@ final class WorkerProcess {
         log.getConnection().setMaxLatencyMs(environment.scenario().maxLatencyMs());
         log.setFailFastProbability(environment.scheduler().getRandom().nextDouble());
         log.setAppendListener(observer::onAppended);
+        log.setStoreListener(observer::onStored);
         peers = environment
                 .cluster()
                 .createPeerNetwork(event -> runStep(() -> {

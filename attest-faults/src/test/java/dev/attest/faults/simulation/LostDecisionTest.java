@@ -126,16 +126,44 @@ class LostDecisionTest extends LoadedFleetTestBase {
     }
 
     /** The owner rewrites its state, so the changelog can rebuild the task again. */
-    @Test
-    void abortInAnOutputHaltsTheTaskAfterItsIndexIsDeleted() {
+    @ParameterizedTest
+    @EnumSource
+    void abortInAnOutputHaltsTheTaskAfterItsIndexIsDeleted(Sequel sequel) {
         loseDecision(partition -> !isChangelog(partition), /* laterCommitCount= */ 1);
-        SimulatedPartition changelog =
-                environment.getPartition(environment.getTopics().getChangelog(), 0);
-        changelog.deleteBefore(changelog.getOffsets().end());
-        runSequel(Sequel.COMMITS_AFTER_ABORT);
+        deleteChangelogRecords();
+        runSequel(sequel);
 
         assertThat(listMissingResults()).isNotEmpty();
         assertThat(fleet.countCopies(0, PhaseName.HALTED)).as("halted copies").isOne();
+    }
+
+    /** No checkpoint bounds the results yet. An operator has aborted the transaction, which blocked the output's readers. */
+    @Test
+    void lostMarkerBeforeTheFirstAuditHaltsTheTaskAfterItsIndexIsDeleted() {
+        startWorkers(1, 0, 1, 0);
+        assertThat(scheduler.runUntil(() -> !getOutput().readCommitted(0).isEmpty(), 20_000))
+                .isTrue();
+        producer.stop();
+        runFor(400);
+        getOutput()
+                .truncateTo(getOutput().readUncommitted(0).stream()
+                        .mapToLong(record -> record.offset() + 1)
+                        .max()
+                        .orElseThrow());
+        var open = environment.cluster().findHangingTransactions(getOutput());
+        open.forEach(transaction -> getOutput().abortOpenTransaction(transaction.producerId()));
+        deleteChangelogRecords();
+
+        runSequel(Sequel.IDLES);
+
+        assertThat(listMissingResults()).isNotEmpty();
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).as("halted copies").isOne();
+    }
+
+    private void deleteChangelogRecords() {
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        changelog.deleteBefore(changelog.getOffsets().end());
     }
 
     @Test

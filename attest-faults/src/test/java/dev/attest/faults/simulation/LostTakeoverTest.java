@@ -70,6 +70,27 @@ class LostTakeoverTest extends PaymentRecoveryTestBase {
         if (hasTakeover) {
             appendFinalHandover(0, 0);
         }
+        loseAllButManagedTopics();
+
+        assertThat(runWorker().isEmpty()).isEqualTo(hasTakeover);
+        assertThat(readLastHaltReason().contains("has the takeover of an earlier run"))
+                .isEqualTo(hasTakeover);
+    }
+
+    /** Workers delete the records of the import topic that they have processed. */
+    @Test
+    void deletedTakeoverHaltsEveryTaskOfAFirstStart() {
+        importTotal(5);
+        appendFinalHandover(0, 0);
+        SimulatedPartition imports = environment.getPartition(getImportTopic(), 0);
+        imports.deleteBefore(imports.getOffsets().end());
+        loseAllButManagedTopics();
+
+        assertThat(runWorker()).isEmpty();
+        assertThat(readLastHaltReason()).contains("has deleted records");
+    }
+
+    private void loseAllButManagedTopics() {
         recreateTopic(environment.getTopics().getChangelog());
         recreateTopic(environment.getTopics().getControl().topic());
         // Empty outputs pass the admission of a first start, as do all outputs before a cut-over.
@@ -78,10 +99,6 @@ class LostTakeoverTest extends PaymentRecoveryTestBase {
         environment.cluster().forgetTransactionalIds();
         environment.cluster().setStateFlag(false);
         machine.replaceDisk(StateDisk.createEmpty(1));
-
-        assertThat(runWorker().isEmpty()).isEqualTo(hasTakeover);
-        assertThat(readLastHaltReason().contains("has the takeover of an earlier run"))
-                .isEqualTo(hasTakeover);
     }
 
     /** Returns the input offset of the takeover and of that result. */

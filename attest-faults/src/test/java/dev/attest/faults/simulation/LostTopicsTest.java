@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Partitioner;
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlState;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
@@ -21,6 +23,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The changelog and the control topic are lost while each of two stopped workers has one of the two tasks. */
 class LostTopicsTest extends LoadedFleetTestBase {
@@ -107,6 +111,33 @@ class LostTopicsTest extends LoadedFleetTestBase {
         startWorker(fleet.machines().get(2));
 
         assertAllHalted("has lost every commit");
+    }
+
+    /** The halts precede the identity record, so another client can delete them and leave that one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedHaltsLetNoTaskStartWithoutState(boolean hasCommandFirst) {
+        Machine machine = fleet.machines().get(2);
+        startWorker(machine);
+        killWorkers();
+        var control = environment.cluster().getPartition(environment.getTopics().getControl());
+        control.deleteBefore(control.readCommitted(0).stream()
+                .filter(record -> record.value() != null
+                        && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Halt)
+                .mapToLong(record -> record.offset() + 1)
+                .max()
+                .orElseThrow());
+        environment.cluster().getGroupOffsets().clear();
+
+        if (hasCommandFirst) {
+            assertThatThrownBy(() ->
+                            runAction(machine, log -> Resume.clearHalts(log, List.of(0, 1), ResultPolicy.EXACT)))
+                    .hasMessageContaining("--repeat-results");
+        }
+        startWorker(machine);
+
+        assertAllHalted("has deleted records");
+        reseedAndAssertExactResults();
     }
 
     @Test

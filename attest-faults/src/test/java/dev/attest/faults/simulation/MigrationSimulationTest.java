@@ -9,6 +9,7 @@ import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.HaltNote;
+import dev.attest.control.PublishedCommit;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.InputPhase;
 import dev.attest.faults.simulation.MigrationFixture.Job;
@@ -24,9 +25,11 @@ import dev.attest.program.Erasure;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitChain;
+import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
 import dev.attest.store.commit.MetadataCommits;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -170,6 +173,43 @@ class MigrationSimulationTest {
                         .reduce((earlier, later) -> later)
                         .orElseThrow();
         assertThat(halt.hasNote(HaltNote.IMPORTS_RESET)).isEqualTo(!event.equals("nothing"));
+    }
+
+    /** The workers of a waiting region ignore the mirrored offsets of their own group, and its output has no result. */
+    @Test
+    void positionsBeforeTheOffsetsOfTheOwnGroupNeedAnAcceptance() {
+        Job next = fixture.new Job("new", "input", "output", 1, true);
+        Path positions = writeEndPositions();
+        fixture.scheduler.runFor(10_000);
+        fixture.sendPayments("input", 60);
+        SimulatedPartition input = fixture.listPartitions("input").get(0);
+        fixture.cluster
+                .getGroupOffsets("new")
+                .put(
+                        input.getName(),
+                        new PublishedOffset(
+                                input.getOffsets().end(),
+                                new PublishedCommit(new UUID(0, 1), 0, 9, CommitHash.NONE).encodeMetadata()));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(
+                            () -> fixture.runCommand(createCutover(createRequest(next, positions, List.of()), false)))
+                    .hasMessageContainingAll("has already processed", "--repeat-results");
+        }
+        assertThat(fixture.listPartitions("output").get(0).readCommitted(0)).isEmpty();
+
+        fixture.runCommand(MigrationFixture.createCutover(
+                new CutoverRequest(
+                        next.id,
+                        next.input,
+                        positions,
+                        List.of(),
+                        true,
+                        false,
+                        Set.of(Risk.REPEATED_RESULTS),
+                        Set.of()),
+                null));
+        fixture.assertResults("output", result -> true);
     }
 
     @Test

@@ -13,13 +13,17 @@ import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Route;
+import dev.attest.testkit.simulation.SimulatedConnection;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.StaleBroker;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -234,6 +238,57 @@ class ResultAttributionTest extends LoadedFleetTestBase {
         }
     }
 
+    /** The former owner's audit reads the outputs' ends between its successor's results and their commit record. */
+    @Test
+    void checkpointOfAFormerOwnerHidesNoLostCommitOfItsSuccessor() {
+        truncationDelayMs = 3_600_000;
+        startWorkers(2, 1, 1, 10_000);
+        Map<Boolean, List<WorkerProcess>> byOwnership = partitionByOwnership(0);
+        SimulatedConnection former = byOwnership.get(true).get(0).getConnection();
+        SimulatedConnection successor = byOwnership.get(false).get(0).getConnection();
+        Set<Object> outputs =
+                listOutputs().stream().map(SimulatedPartition::getName).collect(Collectors.toSet());
+        TopicPartition changelog = getChangelog(0).getName();
+        Predicate<Route> isOutputLookup = route -> route.kind() == Route.Kind.ADMIN && outputs.contains(route.target());
+        former.setRoutesDown(isOutputLookup);
+        runFor(1_000);
+        producer.stop();
+        runFor(35_000);
+        former.setRoutesDown(route -> true);
+        assertThat(scheduler.runUntil(() -> partitionByOwnership(0).get(true).size() == 2, 10_000))
+                .isTrue();
+
+        successor.setRoutesDown(isOutputLookup);
+        successor.setRouteDelays(route -> route.equals(new Route(Route.Kind.PRODUCE, changelog)) ? 2_600 : 0);
+        int earlierCount = countResults();
+        producer.appendTo(0);
+        runFor(200);
+        former.setRoutesDown(route -> !outputs.contains(route.target())
+                && !changelog.equals(route.target())
+                && !"transactions".equals(route.target()));
+        runFor(2_200);
+        long changelogEnd = getChangelog(0).getOffsets().end();
+        successor.setRouteDelays(route -> 0);
+        assertThat(scheduler.runUntil(() -> countResults() > earlierCount, 5_000))
+                .isTrue();
+        runFor(100);
+        fleet.machines().forEach(machine -> machine.setEnabled(false));
+        crashWorker();
+        int resultCount = countResults();
+
+        loseCommits(changelogEnd);
+        restartWorker();
+
+        assertThat(countResults()).as("results after the loss").isEqualTo(resultCount);
+        assertThat(readLastHaltReason()).contains("whose results are in");
+    }
+
+    private Map<Boolean, List<WorkerProcess>> partitionByOwnership(int task) {
+        return fleet.listProcesses().stream()
+                .collect(Collectors.partitioningBy(process -> process.getStatus().report().copies().stream()
+                        .anyMatch(copy -> copy.partition() == task && copy.phase() == PhaseName.RUNNING)));
+    }
+
     private void expireOutputsAfterStop() {
         assertThat(scheduler.runUntil(() -> fleet.listProcesses().isEmpty(), 90_000))
                 .isTrue();
@@ -250,9 +305,7 @@ class ResultAttributionTest extends LoadedFleetTestBase {
         producer.stop();
         runFor(2_000);
         fleet.machines().forEach(machine -> machine.setEnabled(false));
-        Map<Boolean, List<WorkerProcess>> byOwnership = fleet.listProcesses().stream()
-                .collect(Collectors.partitioningBy(process -> process.getStatus().report().copies().stream()
-                        .anyMatch(copy -> copy.partition() == taskCount - 1 && copy.phase() == PhaseName.RUNNING)));
+        Map<Boolean, List<WorkerProcess>> byOwnership = partitionByOwnership(taskCount - 1);
         WorkerProcess successor = byOwnership.get(false).get(0);
         byOwnership.get(true).get(0).requestStop();
         assertThat(scheduler.runUntil(() -> countCopies(PhaseName.ACQUIRING) > 0, 20_000))

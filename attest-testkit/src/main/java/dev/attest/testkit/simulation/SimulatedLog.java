@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -65,6 +66,7 @@ public final class SimulatedLog implements Log {
     private final Map<TopicPartition, List<Append>> queuedAppends = new HashMap<>();
     private final Set<Runnable> closeActions = new LinkedHashSet<>();
     private BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener = (record, offset) -> {};
+    private Consumer<ProducerRecord<byte[], byte[]>> storeListener = record -> {};
     private Supplier<List<String>> unsafeSettings;
     private FetchListener fetchListener = (partition, range, leaderEpoch, records) -> {};
     private double failFastProbability;
@@ -91,6 +93,11 @@ public final class SimulatedLog implements Log {
     /** Sets the observer of each {@link #append} that is confirmed to this process, and of its offset. */
     public void setAppendListener(BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener) {
         this.appendListener = appendListener;
+    }
+
+    /** Sets the observer of each {@link #append} that the broker has stored, also if this process never learns of it. */
+    public void setStoreListener(Consumer<ProducerRecord<byte[], byte[]>> storeListener) {
+        this.storeListener = storeListener;
     }
 
     /** Lets later writers begin an {@linkplain TransactionWriter#expectCommit expected} transaction on {@code topics}. */
@@ -511,7 +518,10 @@ public final class SimulatedLog implements Log {
         List<Long> offsets = new ArrayList<>();
         SimulatedConnection.Handler<List<Long>> handler = createLeaderHandler(partition, leader -> {
             while (offsets.size() < batch.size()) {
-                offsets.add(cluster.append(batch.get(offsets.size()).record()));
+                ProducerRecord<byte[], byte[]> record =
+                        batch.get(offsets.size()).record();
+                offsets.add(cluster.append(record));
+                storeListener.accept(record);
             }
             return offsets;
         });

@@ -41,6 +41,13 @@ public final class FetchedRecords implements SimulatedLog.FetchListener {
         }
     }
 
+    /** Returns the fetches so far, without later ones. */
+    FetchedRecords createCopy() {
+        FetchedRecords copy = new FetchedRecords(topics);
+        fetches.forEach((partition, own) -> copy.fetches.put(partition, List.copyOf(own)));
+        return copy;
+    }
+
     /** Returns the records in {@code range} that were fetched last, of {@code topicId} unless that is null, and up to {@code leaderEpoch} unless that is -1. */
     List<ConsumerRecord<byte[], byte[]>> listRecords(
             TopicPartition partition, @Nullable UUID topicId, OffsetRange range, int leaderEpoch) {

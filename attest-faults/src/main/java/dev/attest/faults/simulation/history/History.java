@@ -69,6 +69,10 @@ public final class History {
     private final Set<CommitOffset> commitOffsets = new HashSet<>();
     private final Map<UUID, WorkerId> workersBySession = new LinkedHashMap<>();
     private final Map<WorkerId, FetchedRecords> fetchedRecords = new HashMap<>();
+
+    /** By task, what the author of its torn commit had fetched by then. */
+    private final Map<Integer, FetchedRecords> tornFetches = new HashMap<>();
+
     private final Map<UUID, Long> operatorClaimOffsets = new HashMap<>();
     private long unprocessedCount;
     private boolean isLogDamaged;
@@ -216,7 +220,8 @@ public final class History {
             InputPosition position =
                     event.commit().header().progress().positions().get(name);
             List<ConsumerRecord<byte[], byte[]>> records = isLogDamaged
-                    ? Objects.requireNonNull(fetchedRecords.get(workersBySession.get(event.sessionId())))
+                    ? Objects.requireNonNull(tornFetches.getOrDefault(
+                                    partition, fetchedRecords.get(workersBySession.get(event.sessionId()))))
                             .listRecords(
                                     input,
                                     event.commit()
@@ -299,6 +304,16 @@ public final class History {
 
     public void addWorker(WorkerId worker, FetchedRecords records) {
         fetchedRecords.put(worker, records);
+    }
+
+    /** Follows each transaction of {@code task} but a repair. If its commit record is aborted, no later fetch is the input of that commit. */
+    public void markTransaction(int task, UUID sessionId, boolean isCommitRecordAborted) {
+        FetchedRecords records = fetchedRecords.get(workersBySession.get(sessionId));
+        if (records != null && isCommitRecordAborted) {
+            tornFetches.put(task, records.createCopy());
+        } else {
+            tornFetches.remove(task);
+        }
     }
 
     public void addSession(UUID sessionId, WorkerId worker) {

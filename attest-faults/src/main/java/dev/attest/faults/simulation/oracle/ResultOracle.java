@@ -210,7 +210,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     /** Ends a recovery: a printed loss without a range excuses no difference that appears later. */
     public void removeUnusedAcceptances() {
         var unused = listDifferences();
-        acceptances.removeUnused();
+        acceptances.removeUnused(scheduler.getMonotonicMs());
     }
 
     /** Returns the tasks that have a difference if no acceptance counts. */
@@ -254,6 +254,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         final Map<TopicPartition, Set<Content>> storedContents = new HashMap<>();
 
         final Set<Step> lineageSteps = new HashSet<>();
+        final Map<Step, Boolean> lostInputsByStep = new HashMap<>();
         final Map<Step, Boolean> acceptedGapsByWriter = new HashMap<>();
 
         /** The step that has put each input into the state. */
@@ -375,11 +376,13 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         /** Different inputs can have equal results, such as those of a timer that each of them has set. */
         private boolean isResultOfLostInput(ConsumerRecord<byte[], byte[]> record) {
             Step step = writingSteps.get(record);
-            return step != null
-                    && !step.listInputs().isEmpty()
-                    && step.listInputs().stream()
-                            .map(ResultOracle.this::getOriginal)
-                            .noneMatch(steps::containsKey);
+            return step != null && lostInputsByStep.computeIfAbsent(step, this::hasOnlyLostInput);
+        }
+
+        private boolean hasOnlyLostInput(Step step) {
+            List<ConsumerRecord<byte[], byte[]>> inputs = step.listInputs();
+            return !inputs.isEmpty()
+                    && inputs.stream().map(ResultOracle.this::getOriginal).noneMatch(steps::containsKey);
         }
 
         /** Returns whether an abandoned state has written {@code record} after every equal result of the present one. A result whose inputs are all in the present state is a repeat instead. */
@@ -488,7 +491,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     }
 
     private boolean isRepeatAccepted(int task, List<ConsumerRecord<byte[], byte[]>> inputs, long repeatTimeMs) {
-        return acceptances.findTimeMs(Deviation.Kind.REPEATED_RESULTS, task, inputs) <= repeatTimeMs;
+        return acceptances.isRepeatAccepted(task, inputs, repeatTimeMs);
     }
 
     private long getCommitTimeMs(Step step) {
