@@ -50,3 +50,25 @@ taskset -c 24-31 ./attest bench recovery --systems attest --brokers 1 --cores-pe
 - The backlog was faster in all three pairs, but 0.4.0 alone varied by 60%, so no gain is claimed. Restarts show no difference.
 - Peak resident memory in the backlog was higher in all three pairs, by 5% in the median. The cause was not examined.
 - Queries were not measured, so the cost of their wait for a commit in flight is unknown.
+
+## The later fixes, at 7628771e
+
+The same kind of machine ran four benchmarks at once, each on eight cores of its own, with one-core workers. The builds alternated three times, and every result was checked. No single fix was timed. Rates are thousand events/s, as the median and the range.
+
+| Benchmark | Warm-up | 0.4.0 | 7628771e |
+| --- | --- | --- | --- |
+| Payments, 9 million merchants, 3 million IDs | 15 s | 249 (207 to 250) | 202 (188 to 212) |
+| The same | 22 s | 237 (223 to 252), 12 runs | 231 (217 to 239) |
+| The same without `G1MaxNewSizePercent=12` | 22 s | | 244 (238 to 247) |
+| The same without the limits on inlining | 22 s | | 227 (219 to 228) |
+| The same without both | 22 s | | 243 (231 to 249) |
+| Joins, 100,000 keys, Zipf | 15 s | 533 (365 to 552) | 337 (308 to 435) |
+| The same, 6 runs | 25 s | 500 (407 to 700) | 512 (471 to 566) |
+| Windows, 100,000 keys, Zipf | 15 s | 291 (161 to 332) | 239 (230 to 294) |
+| The same, 6 runs | 25 s | 437 (362 to 479) | 408 (360 to 452) |
+| Payments at 2,500 events/s: cores | 15 s | 0.29 (0.29 to 0.32) | 0.34 (0.31 to 0.34) |
+| The same: p99 wait, ms | 15 s | 133 (133 to 137) | 135 (135 to 136) |
+
+**Wrong guess.** The series with 15 s of warm-up looked like a loss of a fifth to a third. With a longer warm-up, every median is within the range of 0.4.0. So a new JVM may need longer to reach its full rate; that was not traced.
+
+**The small young generation costs a backlog about 5%**, in each of three rounds, and saves 250 MB of resident memory. It stays, because it [shortens the pauses](stall-at-full-rate.md) of a failover, and stalls rank above throughput.
