@@ -6,7 +6,7 @@
 
 ## Still open
 
-Both cost time only, and `attest status` names the way on. `JobChangeLimitsTest` shows them. The options below were examined and not built.
+Both cost time only, and `attest status` names the way on. `JobChangeLimitsTest` shows them. A timeout was [built](../experiments/job-change-limits/README.md) for each, and both turned the stall into a loss. The job ran again, but without the result of the stage's record; and a canary with `dropStore` during an outage of 330 s dropped the store. The other options below were only examined.
 
 **The last worker with the stage is killed.** No remaining worker has the code for the stage's records, so no task can finish them. Switching before that worker leaves would end the promise that a rollback or drop can be undone until then.
 

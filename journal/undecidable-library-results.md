@@ -1,6 +1,6 @@
 # Two wrong results of library jobs that no evidence decides
 
-Both stay in the README. No code was written, because each fix that was considered acts alike in two histories that need different actions.
+Both stay in the README. Each fix that was considered acts alike in two histories that need different actions.
 
 ## A Serde changes its code or configuration
 
@@ -17,6 +17,8 @@ Both decode every entry without an error, and both encode it again to other byte
 | Commit a sample's bytes with a hash of its decoded object | A further field changes the object too. The sample would also outlast an erasure |
 | Serialize fixed probe values at the start | Works only for Serdes of strings and numbers, and a registry's serializer would register a schema for the probe |
 | Compare a hash of the Serde's bytecode | Refuses each upgrade of a JSON library, and misses its configuration |
+
+The first option was [built](../experiments/job-change-limits/README.md). It halted a Serde that writes a further field, and passed one that reads cents as dollars. The others were only examined.
 
 A program can state the change with `withVersion` and a migration.
 

@@ -7,10 +7,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Topic;
+import dev.attest.api.WindowSpec;
 import dev.attest.dsl.KStream;
 import dev.attest.dsl.StreamsBuilder;
 import dev.attest.dsl.TimeWindows;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
@@ -73,6 +76,64 @@ class AddedStepsTest {
         assertThat(sumHistory(/* isAddedLater= */ true))
                 .as("the sum of the added windows")
                 .isEqualTo(10);
+    }
+
+    private static ApplicationBuilder defineDelayedRollUp(Duration grace) {
+        StreamsBuilder job = new StreamsBuilder();
+        job.stream(OTHER).to(OUTPUT);
+        job.stream(INPUT, record -> Long.parseLong(record.requireValue()))
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), grace))
+                .count("minutes")
+                .toStream()
+                .to(MIDDLE);
+        job.stream(MIDDLE)
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ZERO))
+                .reduce("sums", Long::sum)
+                .toStream()
+                .filter((key, sum) -> key.equals("key"))
+                .mapValues(sum -> sum.toString())
+                .to(SUMS);
+        return job.toApplicationBuilder();
+    }
+
+    /** One task cannot run, so the other does not end its switch to the added delay. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void rollUpLosesNothingIfAVersionEndsBeforeItsSwitchOfDelays(int blockedTask) {
+        assertRollUpAfterBlockedVersion(List.of(blockedTask));
+    }
+
+    @Test
+    void rollUpLosesNothingAfterAVersionThatNoTaskHasRun() {
+        assertRollUpAfterBlockedVersion(List.of(0, 1));
+    }
+
+    private static void assertRollUpAfterBlockedVersion(List<Integer> blockedTasks) {
+        SimulatedJob job = new SimulatedJob(defineRollUp(false), 2);
+        job.sendRecord(OTHER, 0, "key", "", START_MS + ofMinutes(30).toMillis());
+        job.restartWorker();
+        job.stopWorker();
+        var changelogs = blockedTasks.stream()
+                .map(task ->
+                        job.cluster.getPartition(new TopicPartition(TestDriver.APPLICATION_ID + "-changelog", task)))
+                .toList();
+        changelogs.forEach(changelog -> changelog.beginOutage());
+        job.deployVersion(defineDelayedRollUp(ofHours(1)).build());
+        job.settle();
+        job.stopWorker();
+        changelogs.forEach(changelog -> changelog.endOutage());
+        for (int minute = 0; minute < 10; minute++) {
+            job.sendRecord(INPUT, 0, "key", Long.toString(START_MS + 60_000L * minute), START_MS);
+        }
+        job.sendRecord(INPUT, 0, "end", Long.toString(START_MS + ofHours(2).toMillis()), START_MS);
+
+        job.deployVersion(defineDelayedRollUp(ZERO)
+                .migrateWindows(
+                        WindowSpec.tumbling("minutes", Serdes.String(), Serdes.Long(), ofMinutes(1), ofHours(1)),
+                        WindowSpec.tumbling("minutes", Serdes.String(), Serdes.Long(), ofMinutes(1), ZERO))
+                .build());
+
+        assertThat(job.readValues(SUMS)).hasSize(10).containsOnly("1");
     }
 
     private static Application defineJoin(boolean hasGlobalTable) {
@@ -143,6 +204,47 @@ class AddedStepsTest {
 
         job.deployVersion(former);
         job.scheduler.runFor(120_000);
+    }
+
+    private static Application defineSharedLookup(boolean hasGlobalTable) {
+        StreamsBuilder job = new StreamsBuilder();
+        KStream<String, String> current = job.stream(OTHER);
+        KStream<String, String> lagging = job.stream(INPUT, record -> Long.parseLong(record.requireValue()))
+                .repartition("stage");
+        if (hasGlobalTable) {
+            var rows = job.globalTable(ROWS);
+            for (KStream<String, String> stream : List.of(current, lagging)) {
+                stream.leftJoin(
+                                stream.equals(current) ? "current" : "lagging",
+                                rows,
+                                (key, value) -> key,
+                                (value, row) -> value)
+                        .foreach((key, value) -> {});
+            }
+        }
+        current.foreach((key, value) -> {});
+        lagging.windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ZERO))
+                .count("counts")
+                .toStream((key, window, count) -> key + "=" + count)
+                .to(OUTPUT);
+        return job.build();
+    }
+
+    @Test
+    void globalTableThatJoinsTwoOperatorsMakesNoBacklogLate() {
+        SimulatedJob job = new SimulatedJob(defineSharedLookup(true), 1);
+        job.sendRecord(ROWS, 0, "key", "row", START_MS - 1);
+        job.sendRecord(OTHER, 0, "key", "", START_MS + ofHours(1).toMillis());
+        job.sendRecord(INPUT, 0, "key", Long.toString(START_MS), START_MS);
+        var backlog = job.cluster.getPartition(new TopicPartition(INPUT.name(), 0));
+        backlog.beginOutage();
+        job.deployVersion(defineSharedLookup(false));
+        job.stopWorker();
+        backlog.endOutage();
+
+        job.deployVersion(defineSharedLookup(true));
+
+        assertThat(job.readValues(OUTPUT)).containsExactly("key=1");
     }
 
     private static Application defineLookup(boolean hasLookup) {

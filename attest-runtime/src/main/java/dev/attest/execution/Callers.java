@@ -109,12 +109,17 @@ final class Callers {
         return tables.values().stream().anyMatch(inputs -> inputs.contains(caller));
     }
 
-    /** Makes the clock of each node follow its operator. A caller that this version has added starts at that operator's time. */
+    /**
+     * Makes the clock of each node follow its operator. A caller that this version has added starts at that operator's time. If it joins
+     * several former operators, that is the lowest of theirs, because its first call would otherwise make the backlog of one late.
+     */
     void bindClocks(OperatorGraph graph) {
         for (Operator operator : graph.listOperators()) {
             OrderKey lastKey = operator.callers.stream()
+                    .filter(caller -> committed.lastKeys().containsKey(caller.getNode()))
                     .map(caller -> caller.getClock().getKey())
-                    .reduce(OrderKey.MIN, OrderKey::max);
+                    .reduce(OrderKey::min)
+                    .orElse(OrderKey.MIN);
             for (Caller caller : operator.callers) {
                 caller.getClock().followOperator(operator::getLastKey);
                 if (!committed.lastKeys().containsKey(caller.getNode())) {

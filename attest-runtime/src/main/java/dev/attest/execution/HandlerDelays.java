@@ -4,14 +4,17 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.api.Application;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.WindowSpec;
+import dev.attest.program.EventTimeState;
 import dev.attest.program.LogicalTime;
 import dev.attest.program.TimeReport;
 import dev.attest.program.Watermarks;
 import dev.attest.store.InputProgress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class HandlerDelays {
     private static final String SWITCH_ATTRIBUTE = "handler-delays";
     private static final String ATTRIBUTE_PREFIX = "handler-delay:";
+    private static final String FORMER_ATTRIBUTE_PREFIX = "handler-former-delay:";
     private static final long NONE = -1;
 
     /**
@@ -54,8 +58,12 @@ final class HandlerDelays {
 
         /** The inverse of {@link #toDueMs}. */
         long toHandlerTimeMs(long streamTimeMs) {
-            long timeMs = streamTimeMs - (streamTimeMs < releaseMs ? Math.max(delayMs, formerMs) : delayMs);
-            return Math.max(closedMs, timeMs);
+            return Math.max(closedMs, streamTimeMs - getLongestMs(streamTimeMs));
+        }
+
+        /** Returns the longest delay that an entry can still have at {@code streamTimeMs}. */
+        long getLongestMs(long streamTimeMs) {
+            return streamTimeMs < releaseMs ? Math.max(delayMs, formerMs) : delayMs;
         }
 
         private static long addDelay(long timeMs, long delayMs) {
@@ -65,6 +73,12 @@ final class HandlerDelays {
 
     /** Once {@link #hasSwitched}, it has every store with a handler. */
     private final SortedMap<String, Delay> delays = new TreeMap<>();
+
+    /** During a switch, each store's longest delay, including those of versions whose switch only other tasks can have ended. */
+    private final SortedMap<String, Long> formerDelaysMs = new TreeMap<>();
+
+    /** Tests whether no earlier version has used a store in this task, so that only the others know its former delay. */
+    private final Predicate<String> isUnused;
 
     private final SortedMap<String, StoreSpec> stores = new TreeMap<>();
     private Map<String, Duration> declaredDelays = Map.of();
@@ -83,6 +97,7 @@ final class HandlerDelays {
     private boolean isPending;
 
     HandlerDelays(InputProgress progress) {
+        isUnused = createUnusedTest(progress);
         progress.attributes().forEach((name, value) -> {
             if (name.equals(SWITCH_ATTRIBUTE)) {
                 String[] fields = value.split(";", -1);
@@ -92,8 +107,23 @@ final class HandlerDelays {
                 hasSwitched = Boolean.parseBoolean(fields[2]);
             } else if (name.startsWith(ATTRIBUTE_PREFIX)) {
                 delays.put(name.substring(ATTRIBUTE_PREFIX.length()), Delay.parse(value));
+            } else if (name.startsWith(FORMER_ATTRIBUTE_PREFIX)) {
+                formerDelaysMs.put(name.substring(FORMER_ATTRIBUTE_PREFIX.length()), Long.parseLong(value));
             }
         });
+    }
+
+    private static Predicate<String> createUnusedTest(InputProgress progress) {
+        EventTimeState state = EventTimeState.findInProgress(progress);
+        if (state != null) {
+            return name -> !state.lastKeys().containsKey(EventTimeState.nameStore(name));
+        }
+        boolean isFirstExecution =
+                progress.positions().isEmpty() && !progress.attributes().containsKey(SWITCH_ATTRIBUTE);
+        List<String> addedNodes = List.of(progress.attributes()
+                .getOrDefault(EventTimeState.ADDED_NODES_ATTRIBUTE, "")
+                .split(",", -1));
+        return name -> isFirstExecution || addedNodes.contains(EventTimeState.nameStore(name));
     }
 
     /** Precedes the migrations of an execution. An added store needs no switch. */
@@ -103,6 +133,7 @@ final class HandlerDelays {
         declaredDelays = application.eventTime().handlerDelays();
         inputDelays = application.eventTime().inputDelays();
         delays.keySet().retainAll(stores.keySet());
+        formerDelaysMs.keySet().retainAll(stores.keySet());
         StringBuilder version = new StringBuilder();
         stores.forEach((name, store) -> {
             version.append(StoreLayout.getName(store))
@@ -142,6 +173,7 @@ final class HandlerDelays {
      * windows keep their due times until then. Otherwise the new grace period applies at once.
      */
     void shiftTimes(String storeName, long shiftMs, boolean needsSwitch) {
+        formerDelaysMs.computeIfPresent(storeName, (name, delayMs) -> delayMs + shiftMs);
         if (needsSwitch || delays.containsKey(storeName)) {
             Delay delay = getDelay(storeName);
             delays.put(
@@ -168,16 +200,33 @@ final class HandlerDelays {
      * @param watermarks null without ordered stages, where no result reaches another task
      */
     boolean pollSwitch(long taskTimeMs, ToLongFunction<String> storeTimesMs, @Nullable Watermarks watermarks) {
+        for (String name : stores.keySet()) {
+            if (isPending && (switchMs == NONE || !formerDelaysMs.containsKey(name))) {
+                long ownMs = isUnused.test(name) ? 0 : getDelay(name).getLongestMs(storeTimesMs.applyAsLong(name));
+                formerDelaysMs.merge(name, Math.max(ownMs, getDeclaredMs(name)), Math::max);
+            }
+        }
         switchMs = Math.max(switchMs, taskTimeMs);
         LogicalTime common = watermarks == null ? LogicalTime.fromTimestamp(switchMs) : watermarks.findCommonTime(key);
         if (isPending && common != null && common.ms() >= switchMs) {
             switchMs = common.ms();
-
+            formerDelaysMs.replaceAll((name, ownMs) -> {
+                LogicalTime longest = watermarks == null ? null : watermarks.findCommonTime(nameDelayKey(name));
+                return longest == null ? ownMs : Math.max(ownMs, longest.ms());
+            });
             stores.forEach((name, store) -> delays.put(name, switchDelay(store, storeTimesMs.applyAsLong(name))));
             hasSwitched = true;
             isPending = false;
         }
+        if (!isPending) {
+            formerDelaysMs.clear();
+        }
         return !isPending;
+    }
+
+    /** Names the former delay of {@code storeName} in the time reports, from which all tasks take the longest. */
+    private String nameDelayKey(String storeName) {
+        return key + ":" + storeName;
     }
 
     /** The release grows along every chain of steps, as both delays do. */
@@ -189,7 +238,7 @@ final class HandlerDelays {
                 : inputDelays.getOrDefault(store.name(), Duration.ZERO);
         return new Delay(
                 delayMs,
-                storeTimeMs < former.releaseMs ? Math.max(former.delayMs, former.formerMs) : former.delayMs,
+                formerDelaysMs.getOrDefault(store.name(), delayMs),
                 switchMs + 1 + storedDelay.toMillis() + delayMs,
                 former.toHandlerTimeMs(storeTimeMs));
     }
@@ -210,13 +259,21 @@ final class HandlerDelays {
     void addReportedTime(Map<String, LogicalTime> promises) {
         if (switchMs != NONE) {
             promises.put(key, LogicalTime.fromTimestamp(switchMs));
+            for (String name : stores.keySet()) {
+                long formerMs = formerDelaysMs.getOrDefault(name, getDelay(name).getLongestMs(switchMs));
+                promises.put(nameDelayKey(name), LogicalTime.fromTimestamp(formerMs));
+            }
         }
     }
 
     void saveAttributes(Map<String, String> attributes) {
         if (hasReported || switchMs != NONE || !delays.isEmpty()) {
             attributes.put(SWITCH_ATTRIBUTE, key + ";" + switchMs + ";" + hasSwitched);
-            attributes.keySet().removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX));
+            attributes
+                    .keySet()
+                    .removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX) || name.startsWith(FORMER_ATTRIBUTE_PREFIX));
+            formerDelaysMs.forEach(
+                    (name, delayMs) -> attributes.put(FORMER_ATTRIBUTE_PREFIX + name, delayMs.toString()));
             delays.forEach((name, delay) -> attributes.put(ATTRIBUTE_PREFIX + name, delay.format()));
         }
     }

@@ -56,7 +56,7 @@ class HandlerDelaysTest {
         assertThat(rolledBack.pollSwitch(5, name -> 5, SILENT)).isTrue();
         Map<String, LogicalTime> promises = new TreeMap<>();
         rolledBack.addReportedTime(promises);
-        assertThat(promises.values()).containsExactly(LogicalTime.fromTimestamp(5));
+        assertThat(promises.values()).containsExactly(LogicalTime.fromTimestamp(5), LogicalTime.fromTimestamp(0));
     }
 
     /** A window that accepted records after it was due would give a second result, and one that refused them earlier would lose them. */

@@ -82,7 +82,7 @@ final class JobVersionSimulation {
     /** One worker has the next version for a while, which changes no result of the current steps. */
     private void runCanary() {
         waitForProgress();
-        runUntil("the workers", () -> run.getFleet().listEnabled().stream().allMatch(JobVersionSimulation::hasJoined));
+        waitForStableWorkers();
         List<Machine> machines = run.getFleet().listEnabled();
         if (machines.size() == 1) {
             return;
@@ -94,10 +94,19 @@ final class JobVersionSimulation {
             run.setApplication(version.application());
             machine.crash(false);
             runUntil("the canary", () -> hasJoined(machine));
+            run.setApplication(current.application());
             runLoad(run.scheduler.getRandom().nextInt(75));
         }
         waitForAgreement();
         waitForProgress();
+    }
+
+    /** A stop that a fault has requested can outlast the faults. It would make a second canary, or overlap with the stop of a deployment. */
+    private void waitForStableWorkers() {
+        runUntil(
+                "the workers",
+                () -> run.getFleet().listEnabled().stream().allMatch(JobVersionSimulation::hasJoined)
+                        && run.getFleet().listProcesses().stream().noneMatch(WorkerProcess::isStopRequested));
     }
 
     private static boolean hasJoined(Machine machine) {
@@ -120,6 +129,7 @@ final class JobVersionSimulation {
         } else {
             run.stopFaults();
             waitForProgress();
+            waitForStableWorkers();
             run.setApplication(next.application());
             for (Machine machine : run.getFleet().machines()) {
                 WorkerProcess process = machine.getProcess();
