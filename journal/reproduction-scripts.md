@@ -37,5 +37,5 @@ Nine scripts of the library ran separately. Seven passed unchanged, one after a 
 | An output lost results that 0.3.0 had committed. The halt named only the last commit's, and 133 stayed missing after the accepted plan | Fixed. None was missing in a second run |
 | The plan for a recreated output named no loss | Fixed. A second run needed `--accept` |
 | A task that had lost a marker and later commits was offered only repeats | Fixed by its developer, and not run again |
-| `recover` timed out at a hanging transaction of a task without a published halt | Not seen in a second run on a later build. It depends on timing |
-| The input, the output and the changelog lost the same tail. The plan was exact for the retained input, but did not mention the 262 lost payments | Reported, and not run again |
+| `recover` timed out at a hanging transaction of a task without a published halt | Not seen in a second run on a later build, nor in a third that cut the changelog at its last marker. That one ended the transaction, and was exact |
+| The input, the output and the changelog lost the same tail. The plan was exact for the retained input, but did not mention the 262 lost payments | Fixed. In a second run, the plan printed exactly their offsets |
