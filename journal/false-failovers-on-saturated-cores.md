@@ -11,3 +11,5 @@
 | A timeout in proportion to the worker's own recent pauses | It does not cover the first pause, and the runs showed no later one to prevent |
 
 After 300 ms, nothing tells a pause of 450 ms from an endless one. So `PeerVerdictTest#firstShortPauseFencesNoWorker` and the replacement of a paused worker within 350 ms exclude each other, and the first stays an expected failure. A deployment with such pauses raises `failure.timeout.ms`.
+
+**Attempt.** [A longer timeout until the first report](../experiments/first-pause/README.md) was built. `firstShortPauseFencesNoWorker` passed. A worker without power was replaced after 570 to 590 ms instead of at most 350, and four other tests of `PeerVerdictTest` failed. It was withdrawn.

@@ -9,3 +9,5 @@
 **Test.** `StartPositionTest#merchantThatHasMovedWithinTheLookbackNeedsAcceptance`.
 
 **Cost.** A first start also halts at an earlier payment of a producer with a wrong partitioner, whose retry can be in either task.
+
+**Model review.** That includes an application of 0.4.0 that is upgraded within its lookback. The halt stays there too, because the alternative is an accepted retry. The first advice, a reset, was incomplete: under load, `end` is then a later offset, and a time repeats the other tasks' results. It now names a new output and an earlier time.

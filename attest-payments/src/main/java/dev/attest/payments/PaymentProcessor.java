@@ -137,11 +137,12 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
             var unused = seenIds.add(merchant, id);
         } else if (needsAllEarlierIds) {
             throw new TransientException(
-                    "the payment precedes the start, and the partitioner now puts its merchant in partition "
+                    "the payment precedes the start, and the partitioner puts its merchant in partition "
                             + expectedPartition.getAsInt()
-                            + ", whose task would accept its retry. If the input has grown to a multiple since,"
-                            + " run 'attest reset', and start with the former partition count as task.count. To accept that such IDs do"
-                            + " not count, restart the workers with --earlier-ids retained");
+                            + ", whose task would accept its retry. To accept that such IDs do not count,"
+                            + " restart the workers with --earlier-ids retained. If the input has grown to a multiple since, a new application"
+                            + " with the former partition count as task.count keeps them. Give it a new output, because it repeats this one's"
+                            + " results, and a --start-from time that is not after this one's start, or it skips payments");
         }
     }
 
