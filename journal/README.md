@@ -54,6 +54,9 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A second producer gave keys a second state, without a halt](stray-key.md)
 
 </details>
+- [A retry in another partition overtook the lookback](retry-overtook-the-lookback.md)
+- [The lookback dropped the IDs of moved merchants](lookback-of-a-moved-merchant.md)
+- [An empty timestamp lookup was taken for a proof](empty-timestamp-lookup.md)
 
 ## The store
 
@@ -220,6 +223,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A stop ended beside a transfer that advanced slowly](slow-chunk-ended-a-stop.md)
 - [Thousands of tasks returned 32 at a time](slow-return-of-many-tasks.md)
 - [False failovers on saturated cores](false-failovers-on-saturated-cores.md)
+- [A transfer of small files waited for a background job for every two](transfer-of-small-files.md)
 
 ## The audit: losses in Kafka
 
@@ -285,6 +289,8 @@ Each file is one design decision or one bug: the problem, the options with their
 
 </details>
 - [Three false halts of the search in shared outputs](false-halts-of-the-shared-search.md)
+- [A former owner's checkpoint hid its successor's lost commit](checkpoint-of-a-former-owner.md)
+- [Three searches that took deleted records for absent ones](deleted-evidence-of-a-first-start.md)
 
 ## Recovery commands
 
@@ -349,6 +355,8 @@ Each file is one design decision or one bug: the problem, the options with their
 </details>
 - [A replay with another amount passed as exact](replay-with-another-amount.md)
 - [Repeating a failover's replay lost its order](repeated-replay-of-a-failover.md)
+- [Repeated recoveries gave wrong results, or had no way on](repeated-recoveries.md)
+- [The restore of a task without a result needs an acceptance](restore-of-an-idle-task.md)
 
 ## Imports, backups and cut-overs
 
@@ -465,6 +473,10 @@ Each file is one design decision or one bug: the problem, the options with their
 
 </details>
 - [The import of a backup failed on a long property](long-task-property-of-a-backup.md)
+- [A restored application accepted the total of an erased merchant](erasure-before-an-export.md)
+- [An export could count mirrored payments twice](export-before-mirrored-payments.md)
+- [An old refusal failed a resumed import](old-refusal-of-a-resumed-import.md)
+- [A cut-over dropped an unfinished erasure](unfinished-erasure-at-a-cutover.md)
 
 ## Snapshots, growth and deployment
 
@@ -533,6 +545,8 @@ Each file is one design decision or one bug: the problem, the options with their
 </details>
 - [Tasks adopted their files late in a region failover](deferred-adoption.md)
 - [A restore after a failover of a grown input was refused](former-results-of-a-grown-input.md)
+- [A failover after a drill started from an empty state](failover-from-an-empty-snapshot.md)
+- [`attest check` took any order between a task's partitions](check-of-a-grown-input.md)
 
 ## Event time, stages and tables
 
@@ -634,6 +648,12 @@ Each file is one design decision or one bug: the problem, the options with their
 </details>
 - [A table's reload deleted another processor's entries](reload-of-a-shared-store.md)
 - [Removing the stage of an unkeyed input moved its keys](stage-of-an-unkeyed-input.md)
+- [A worker of 0.4.0 ran a backlog at the floor of an empty partition](floor-of-an-empty-partition.md)
+- [An added global table made a backlog late](global-table-of-two-operators.md)
+- [A replaced row outlasted its erasure](history-of-an-erasable-table.md)
+- [The partitioning of a topic that the job writes and reads](partitioning-of-a-written-topic.md)
+- [The rows of an added table counted from the time of the deployment](row-time-of-an-added-table.md)
+- [A roll-up lost results after a version that ended before its switch of delays](unfinished-switch-of-delays.md)
 
 ## Queries
 
