@@ -21,3 +21,7 @@
 The new timing failed `#stopUnderLoadAuditsEveryOffset`, for an older cause. An acquisition begins an empty transaction on the session's spare producer. A rotation within the next 3 s closed that producer, and the coordinator aborted the transaction at its timeout. That marker followed the last checkpoint of a worker that had stopped meanwhile, so its expiry and an election halted the task on an intact log. A rotation now commits the former producers' empty transactions, and the last audit waits for that.
 
 **Wrong guess.** That the new check had suppressed a needed checkpoint. The changelog had it.
+
+## The models
+
+Neither change was checked with Spin. `audit.pml` has one owner, so it could not show this bug; the check only withholds checkpoints. `producers.pml` states that no record commits after a fence, and the transaction that a former producer now commits has none. No claim, fence or barrier step has changed.

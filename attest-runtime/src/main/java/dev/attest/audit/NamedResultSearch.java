@@ -236,6 +236,17 @@ public final class NamedResultSearch {
         return isComplete() && Objects.requireNonNull(inputs).sharedInputs().isEmpty() && suspects.isEmpty();
     }
 
+    /** Like {@link #excludesTask}, although results can have higher offsets than a managed input's position. None names such an input. */
+    boolean excludesExternalInputs() {
+        Inputs source = inputs;
+        return source != null
+                && isComplete()
+                && source.sharedInputs().isEmpty()
+                && suspects.values().stream()
+                        .allMatch(suspect ->
+                                source.handoverTopics().contains(suspect.input().topic()));
+    }
+
     /** Gives a scanned result that matches the input record which it names. */
     CompletableFuture<Optional<ConsumerRecord<byte[], byte[]>>> findOrphan() {
         List<ConsumerRecord<byte[], byte[]>> orphans = new ArrayList<>();

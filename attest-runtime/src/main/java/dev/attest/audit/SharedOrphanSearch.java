@@ -70,7 +70,10 @@ final class SharedOrphanSearch {
 
     private final Map<Key, Candidate> candidates = new LinkedHashMap<>();
 
-    private SharedOrphanSearch(OrphanScope scope) {
+    private final NamedResultSearch namedSearch;
+
+    private SharedOrphanSearch(OrphanScope scope, NamedResultSearch namedSearch) {
+        this.namedSearch = namedSearch;
         this.scope = scope;
         history = scope.history();
         reader = history.reader;
@@ -85,7 +88,7 @@ final class SharedOrphanSearch {
     /** Gives the partition and the offset of an orphan in {@code topics}. */
     static CompletableFuture<Optional<Map.Entry<TopicPartition, Long>>> findOrphan(
             OrphanScope scope, NamedResultSearch named, List<String> topics) {
-        SharedOrphanSearch search = new SharedOrphanSearch(scope);
+        SharedOrphanSearch search = new SharedOrphanSearch(scope, named);
         List<TopicPartition> outputs = topics.stream()
                 .flatMap(topic -> PartitionRange.createForTopic(scope.description(), topic).listPartitions().stream())
                 .toList();
@@ -244,11 +247,14 @@ final class SharedOrphanSearch {
             return interval.readTransactions(count.position).thenApply(transactions -> {
                 transactions.forEach(this::countRecords);
                 if (interval.batches.hasGapAfter(count.position)) {
+                    // A job whose results name their input need not keep its indexes.
+                    boolean isExcluded = namedSearch.excludesExternalInputs();
                     candidates
                             .entrySet()
                             .removeIf(candidate -> precedesBound(candidate, bounds)
-                                    && unretainedOutputs.contains(
-                                            candidate.getKey().output()));
+                                    && (isExcluded
+                                            || unretainedOutputs.contains(
+                                                    candidate.getKey().output())));
                 }
                 checkpoint.ifPresent(found -> lowerCountedOffsets(changelog, found, count));
                 return needsEarlierInterval(count, bounds);

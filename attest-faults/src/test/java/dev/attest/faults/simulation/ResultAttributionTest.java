@@ -137,6 +137,32 @@ class ResultAttributionTest extends LoadedFleetTestBase {
         assertThat(getChangelog(1).getOffsets().start()).isGreaterThan(otherEnd);
     }
 
+    /** No task keeps its indexes for another if results name their input. The task's own results must not count as those of imports. */
+    @Test
+    void deletedIndexesHaltNoTaskWhoseResultsNameProcessedPayments() {
+        payments.enableResultFormat();
+        startIdleWorker();
+        for (int index = 0; index < 3; index++) {
+            producer.appendToAll();
+            runFor(150);
+        }
+        crashWorker();
+        ControlWriter writer = new ControlWriter(
+                environment.cluster().connect(), environment.getTopics().getControl());
+        ControlRecord.Halt halt = new ControlRecord.Halt(0, "a worker's finding");
+        var unused = writer.append(halt);
+        long otherEnd = getChangelog(1).getOffsets().end();
+        restartWorker();
+        produceForOtherTask();
+        assertThat(getChangelog(1).getOffsets().start()).isGreaterThan(otherEnd);
+
+        getChangelog(0).electLeader();
+        var unusedTombstone = writer.appendTombstone(halt);
+        runFor(20_000);
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).as("running copies").isOne();
+    }
+
     /** The checkpoints of a running task have no anchor in a partition that was added after its acquisition. */
     @Test
     void changelogIsTruncatedAfterASharedOutputHasGrown() {
