@@ -62,9 +62,9 @@ Each has a way on that the generator takes, or is printed. All are counted.
 | --- | --- | --- |
 | 6,000 | 71 | Six causes in the product were fixed. The generator got more ways on, and losses under running workers |
 | 20,000 | 96 | One cause was fixed, and the model got the reasons for about 45 of these failures. |
-| 20,000, from 200000 on a0c6944b | 57 | Open. 22 more timed out because the campaign had the lowest priority on a busy machine. Of 19,921 complete runs, 37 ended at a wrong result that a plan had printed |
+| 20,000, from 200000 on a0c6944b | 57 | Most are fixed. 22 more timed out because the campaign had the lowest priority on a busy machine. Of 19,921 complete runs, 37 ended at a wrong result that a plan had printed |
 
-So **no campaign of 20,000 seeds has passed**. The second one checked 5.3 million results. Printed losses excused 674,000 repeats of the library job, 3,600 records of removed inputs, 2,200 statuses and 1,500 totals. In 55 runs, a loss of a whole task excused a wrong result, mostly after two failovers. These failures are open:
+So **no campaign of 20,000 seeds has passed**. The second one checked 5.3 million results. Printed losses excused 674,000 repeats of the library job, 3,600 records of removed inputs, 2,200 statuses and 1,500 totals. In 55 runs, a loss of a whole task excused a wrong result, mostly after two failovers. These failures were open then, and most are [fixed](repeated-recoveries.md):
 
 | Seeds | Outcome |
 | --- | --- |
@@ -76,7 +76,7 @@ So **no campaign of 20,000 seeds has passed**. The second one checked 5.3 millio
 | 2 | At feature level 4, a second failover after a change of the job is refused without a way on |
 | About 20 | Other refusals, halts and needless losses, which were not traced |
 
-The first has a test of its own. `LifeSimulationTest` has two known bugs with seeds of the third campaign, whose 57 failures are 13 wrong results and 44 refusals, halts or needless losses. A change of timing can make those seeds pass without a fix.
+The third campaign's 57 failures were 13 wrong results and 44 refusals, halts or needless losses. A change of timing can make a seed pass without a fix, so each traced cause has a directed test.
 
 ## Wrong guesses
 

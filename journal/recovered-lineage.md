@@ -18,6 +18,6 @@
 
 **Wrong guess.** The reseed seemed the natural step for that record. But a worker sets a replaced copy aside unless its task is halted, and a task whose disk comes later need not be halted yet. So the record waits until every task has a commit.
 
-**Cost.** With a snapshot store, a worker now moves a disk's copies of the former changelog to `set-aside/` by itself if `recover` was not run on that disk. It used to halt them.
+**Cost.** With a snapshot store, or [before any worker has joined](repeated-recoveries.md), a worker now moves a disk's copies of the former changelog to `set-aside/` by itself if `recover` was not run on that disk. It used to halt them.
 
 **Tests.** In `StateContextTest`: `failoverRepeatsAnErasureThatFollowedARecoveryFromDisks`, `restoreSetsAsideTheDiskOfARecoveredChangelogWithoutSnapshots`, `repinRestoresThePredecessorsOfTheChangelog`, `dropInARegionWithoutSnapshotsIsKnownToTheNextFailover` and `interruptedFailoverKeepsTheErasureOfARegionWithoutSnapshots`.

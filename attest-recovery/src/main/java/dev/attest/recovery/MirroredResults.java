@@ -58,7 +58,6 @@ final class MirroredResults {
      *
      * @param outputRange the offsets after the snapshot
      * @param inputRanges the same for each input partition of the task, its own one first
-     * @param canReplay false if the task would decide some records otherwise than their results show
      */
     MirroredResults(
             DamagedLog log,
@@ -67,8 +66,7 @@ final class MirroredResults {
             InputProgress snapshotProgress,
             TopicPartition output,
             OffsetRange outputRange,
-            Map<TopicPartition, OffsetRange> inputRanges,
-            boolean canReplay) {
+            Map<TopicPartition, OffsetRange> inputRanges) {
         this.log = log;
         this.format = format;
         this.snapshotProgress = snapshotProgress;
@@ -79,7 +77,7 @@ final class MirroredResults {
         Set<Long> ownMirrorIds = writers.listMirrorIds(own.getKey(), replayEndOffset);
         comparesTimestamps = !hasAppendTimes(outputRange.start(), inputRanges, ownMirrorIds);
         // Nothing in a mirror orders the records of several partitions.
-        if (canReplay && inputRanges.size() == 1) {
+        if (inputRanges.size() == 1) {
             extendReplay(own.getKey(), own.getValue().end(), ownMirrorIds);
         }
         Set<Integer> partitions = checkImportedResults(own.getKey().topic());

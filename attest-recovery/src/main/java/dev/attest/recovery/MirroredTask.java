@@ -225,9 +225,7 @@ final class MirroredTask {
                     selected.getProgress(),
                     outputs.get(0),
                     Objects.requireNonNull(ranges.get(outputs.get(0))),
-                    inputRanges,
-                    // Under a longer window, a replay would take a reused ID for a duplicate.
-                    /* canReplay= */ listLengthenedStores(log).isEmpty());
+                    inputRanges);
             pairing = results.getPairing();
             outputStartOffset =
                     Objects.requireNonNull(ranges.get(outputs.get(0))).start();

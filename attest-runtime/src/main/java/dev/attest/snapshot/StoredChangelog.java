@@ -1,5 +1,7 @@
 package dev.attest.snapshot;
 
+import dev.attest.store.Timeline;
+import dev.attest.store.CommitHeader;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -24,6 +26,7 @@ import java.util.stream.Stream;
  * @param firstTimeMs that of the oldest retained snapshot
  * @param takeoverClusterId the cluster to which it has failed over
  * @param withdrawnIds see {@link ChangelogIndex.Takeover}
+ * @param latestCommit that of the latest snapshot of its first task with a readable manifest
  */
 public record StoredChangelog(
         UUID id,
@@ -33,7 +36,8 @@ public record StoredChangelog(
         long firstTimeMs,
         long lastTimeMs,
         Optional<String> takeoverClusterId,
-        List<UUID> withdrawnIds) {
+        List<UUID> withdrawnIds,
+        Optional<CommitHeader> latestCommit) {
 
     /** Returns the changelogs of {@code tasks} that have a confirmed snapshot. Blocks. */
     public static List<StoredChangelog> readAll(List<StoredTask> tasks) throws IOException {
@@ -80,11 +84,12 @@ public record StoredChangelog(
                                 .reduce(latest.entry().timeMs(), Math::min),
                         latest.entry().timeMs(),
                         takeoverClusterId,
-                        withdrawnIds);
+                        withdrawnIds,
+                        Optional.of(latest.getCommit()));
             }
         }
         return new StoredChangelog(
-                first.changelogId(), Optional.empty(), Set.of(), Set.of(), 0, 0, takeoverClusterId, withdrawnIds);
+                first.changelogId(), Optional.empty(), Set.of(), Set.of(), 0, 0, takeoverClusterId, withdrawnIds, Optional.empty());
     }
 
     /** Returns those of {@code changelogs} that no other one follows. Nothing orders these. */
@@ -103,10 +108,20 @@ public record StoredChangelog(
         if (other.predecessorIds.contains(id) || predecessorIds.contains(other.id)) {
             return !predecessorIds.contains(other.id);
         }
+        // The workers' clocks can be wrong.
+        if (clusterId.equals(other.clusterId) && isAncestorOf(other) != other.isAncestorOf(this)) {
+            return isAncestorOf(other);
+        }
         return other.clusterId.isPresent()
                 && (other.clusterId.equals(clusterId)
                         ? lastTimeMs < other.firstTimeMs
                         : other.clusterId.equals(takeoverClusterId) && lastTimeMs < other.lastTimeMs);
+    }
+
+    private boolean isAncestorOf(StoredChangelog other) {
+        return latestCommit.isPresent()
+                && other.latestCommit.isPresent()
+                && Timeline.compareCommits(latestCommit.get(), other.latestCommit.get()) == Timeline.Relation.ANCESTOR;
     }
 
     /** Returns whether its snapshots are known to be from another Kafka cluster than {@code ownClusterId}. */

@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation;
 
+import java.util.stream.LongStream;
+import dev.attest.faults.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -33,5 +35,17 @@ class LifeSimulationTest {
                         "life: excused repeats",
                         "command: restore",
                         "crash with a running task");
+    }
+
+    @Test
+    @KnownBug("the first seed with a wrong result")
+    void severalRecoveriesGiveNoWrongResult() {
+        assertThat(LongStream.of(238938, 253462, 250930, 240633, 246689, 250379, 253978, 255935, 256005)
+                        .filter(seed -> !Campaign.runCampaign("--life", "--first-seed=" + seed, "--seeds=1")
+                                .failures()
+                                .isEmpty())
+                        .findFirst())
+                .as("the first seed with a wrong result")
+                .isEmpty();
     }
 }

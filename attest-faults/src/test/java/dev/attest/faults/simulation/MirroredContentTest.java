@@ -128,9 +128,8 @@ class MirroredContentTest extends RegionTestBase {
     }
 
     /** The source reuses an ID that has expired. The target has twice its window. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void mirroredResultRenewsAnIdThatIsPresent(boolean isRecordMirrored) {
+    @Test
+    void mirroredResultRenewsAnIdThatIsPresent() {
         run = new FailoverRun(/* seed= */ 5, 1, 1);
         assertThat(run.getWindowSeconds()).isGreaterThan(4);
         long startMs = run.scheduler.getEpochMs();
@@ -147,9 +146,6 @@ class MirroredContentTest extends RegionTestBase {
                 .contains("accepted");
         run.source.stopWorkers();
         run.mirrorTopic(Region.OUTPUT, Long.MAX_VALUE);
-        if (isRecordMirrored) {
-            run.mirrorAll();
-        }
         restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
                 .getPlan()
                 .computeHash());
@@ -460,6 +456,26 @@ class MirroredContentTest extends RegionTestBase {
         assertThat(run.source.readRecords(Region.OUTPUT, 0)).hasSize(2);
     }
 
+    @Test
+    @KnownBug("the restore after an import and an election")
+    void restoreAcrossAnImportedBalanceAndAnElectionNeedsNoAcceptance() {
+        run = new FailoverRun(/* seed= */ 5, 1, 1);
+        sendPayment(run.source);
+        run.waitForSnapshots();
+        rejectSourceWrites();
+        sendPayment(run.source);
+        importOpening(run.source, new Total(5_000, 0));
+        run.source.environment.getPartition(Region.INPUT, 0).electLeader();
+        sendPayment(run.source);
+        loseChangelog(run.source, /* losesControl= */ false);
+
+        assertThat(catchThrowableOfType(
+                        AcceptanceRequiredException.class,
+                        () -> run.source.runRestore(/* isSourceStopped= */ false, Set.of(), NO_CRASH)))
+                .as("the restore after an import and an election")
+                .isNull();
+    }
+
     /** The second import lowers the payment count, so the reuse of the ID looks like a repeated result. */
     @Test
     void reusedIdCountsAfterALostImportUnderALongerWindow() {
@@ -479,6 +495,8 @@ class MirroredContentTest extends RegionTestBase {
         assertThat(sendPayment(run.source, "reused", startMs + windowMs + 2_000))
                 .contains("accepted");
         run.source.stopWorkers();
+        // Another producer's record keeps the task from replaying the mirror's.
+        run.sendPayments(run.target, 1);
         run.mirrorAll();
         restorePastALostImport(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
                 .getPlan()

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import java.util.Set;
 import static dev.attest.faults.simulation.VersionedRegion.Feature.DROPPED_STAGE;
 import static dev.attest.faults.simulation.VersionedRegion.Feature.DROPPED_STORE;
 import static dev.attest.faults.simulation.VersionedRegion.Feature.EXTRA_STORE;
@@ -877,6 +878,39 @@ class StateContextTest {
                 .filteredOn(changelog -> changelog.id().equals(first.region.getChangelogId()))
                 .singleElement()
                 .satisfies(changelog -> assertThat(changelog.predecessorIds()).containsExactly(formerId));
+    }
+
+    @Test
+    void timelinesOrderTwoChangelogsWhoseSnapshotTimesAreWrong() throws IOException {
+        first.runVersion();
+        takeLastSnapshot();
+        first.loseChangelog();
+        first.recover();
+        first.loseControlTopic();
+        first.recover();
+        first.runVersion();
+        first.runFor(45_000);
+        // The recovered changelog's worker had a slow clock.
+        List<StoredChangelog> changelogs = StoredChangelog.readAll(listStoredTasks()).stream()
+                .map(stored -> {
+                    long timeMs = stored.id().equals(first.region.getChangelogId()) ? 1 : 2;
+                    return new StoredChangelog(
+                            stored.id(),
+                            stored.clusterId(),
+                            Set.of(),
+                            stored.topicIds(),
+                            timeMs,
+                            timeMs,
+                            stored.takeoverClusterId(),
+                            stored.withdrawnIds(),
+                            stored.latestCommit());
+                })
+                .toList();
+
+        assertThat(changelogs).hasSize(2);
+        assertThat(StoredChangelog.listHeads(changelogs))
+                .extracting(StoredChangelog::id)
+                .containsExactly(first.region.getChangelogId());
     }
 
     @Test
