@@ -1,7 +1,7 @@
 package dev.attest.snapshot;
 
-import dev.attest.store.Timeline;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.Timeline;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -89,7 +89,15 @@ public record StoredChangelog(
             }
         }
         return new StoredChangelog(
-                first.changelogId(), Optional.empty(), Set.of(), Set.of(), 0, 0, takeoverClusterId, withdrawnIds, Optional.empty());
+                first.changelogId(),
+                Optional.empty(),
+                Set.of(),
+                Set.of(),
+                0,
+                0,
+                takeoverClusterId,
+                withdrawnIds,
+                Optional.empty());
     }
 
     /** Returns those of {@code changelogs} that no other one follows. Nothing orders these. */

@@ -1,10 +1,10 @@
 package dev.attest.faults.simulation;
 
-import java.util.stream.LongStream;
-import dev.attest.faults.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.KnownBug;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LifeSimulationTest {

@@ -488,6 +488,7 @@ class MirroredContentTest extends RegionTestBase {
         rejectSourceWrites();
         run.startTarget(workload -> workload.awaitCutover(/* windowFactor= */ 2));
         run.waitForRunningTasks(run.target);
+        run.mirrorAll();
         run.runFor(3 * windowMs + 10_000);
         importOpening(run.source, new Total(5_000, 10));
         sendPayment(run.source, "reused", startMs);

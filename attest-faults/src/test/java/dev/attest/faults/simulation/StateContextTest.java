@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import java.util.Set;
 import static dev.attest.faults.simulation.VersionedRegion.Feature.DROPPED_STAGE;
 import static dev.attest.faults.simulation.VersionedRegion.Feature.DROPPED_STORE;
 import static dev.attest.faults.simulation.VersionedRegion.Feature.EXTRA_STORE;
@@ -37,6 +36,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.ProducerRecord;
