@@ -12,9 +12,12 @@ import dev.attest.control.ControlWriter;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.recovery.Recovery;
 import dev.attest.recovery.RecoveryEnvironment;
 import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -65,6 +68,42 @@ class PausedWorkerCommandsTest extends LoadedFleetTestBase {
                     .extracting(record -> new String(record.value(), UTF_8))
                     .doesNotHaveDuplicates();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"changelog, 0", "changelog, 50", "input, 0", "input, 50", "output, 0", "output, 50"})
+    void pausedWorkerCommitsNothingAfterTheRepinOfARecreatedTopic(String role, long pauseDelayMs) {
+        startWorkers(1, 0, 2, 5_000 + pauseDelayMs);
+        Runnable resume = fleet.machines().get(0).getProcess().pause();
+        runFor(15_000);
+        String changelog = environment.getTopics().getChangelog();
+        String output = environment.getTopics().outputs().get(0);
+        String input = environment.listExternalInputs().get(0);
+        environment
+                .cluster()
+                .createTopic(
+                        Map.of("changelog", changelog, "input", input, "output", output)
+                                .get(role),
+                        2,
+                        1 << 20);
+        try {
+            new Recovery(createEnvironment(), Set.of()).pinTopics();
+        } catch (AcceptanceRequiredException e) {
+            new Recovery(createEnvironment(), Set.of(e.getPlan().computeHash())).pinTopics();
+        }
+        List<Integer> expected = List.of(countRecords(changelog), countRecords(output));
+
+        resume.run();
+        runFor(30_000);
+
+        assertThat(List.of(countRecords(changelog), countRecords(output))).isEqualTo(expected);
+    }
+
+    private int countRecords(String topic) {
+        return IntStream.range(0, 2)
+                .map(task ->
+                        environment.getPartition(topic, task).readCommitted(0).size())
+                .sum();
     }
 
     /** Returns an environment that finds no running worker. */
