@@ -92,23 +92,7 @@ public abstract class LifeModel {
 
     /** A printed loss lets {@code task} process the records of {@code topic} from before its start. */
     public void cancelStart(String topic, int task) {
-        List<SentRecord> skipped = records.stream()
-                .filter(record ->
-                        record.topic().equals(topic) && getTask(record.key()) == task && precedesStart(record))
-                .toList();
-        if (skipped.stream().anyMatch(this::precedesErasureWithoutEntry)) {
-            excuseTask(task, "a start position before an erasure without a tombstone");
-        }
         cancelledStarts.add(Map.entry(topic, task));
-    }
-
-    /** Returns whether the key of {@code record} was erased afterwards, when the task had processed no record of it. */
-    private boolean precedesErasureWithoutEntry(SentRecord record) {
-        return erasureCounts.getOrDefault(record.key(), 0) > record.erasureCount()
-                && records.stream()
-                        .filter(other ->
-                                other.key().equals(record.key()) && other.erasureCount() == record.erasureCount())
-                        .allMatch(this::precedesStart);
     }
 
     /** A printed loss names all of {@code task}. Its results are still checked, but a wrong one only ends the run. */
