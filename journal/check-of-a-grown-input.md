@@ -4,7 +4,7 @@ It was a known issue. The model applies the inputs in the order of their results
 
 **Fix.** With `LogAppendTime`, the checker reports a result that follows that of a payment of the same merchant which was appended over 5 minutes later. The tolerance covers the brokers' clocks and replication; it is an estimate.
 
-With producers' timestamps, no check is possible. In history A, a record arrives early and the task wrongly delays it. In history B, its producer sends it late with the same timestamp. Both topics have the same bytes in both.
+With producers' timestamps, no check is possible. In history A, a record arrives early and the task wrongly delays it. In history B, its producer sends it late with the same timestamp. Both topics have the same bytes in both. That remains a known issue.
 
 **Cost.** One map entry for each merchant of such an input.
 

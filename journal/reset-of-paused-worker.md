@@ -8,7 +8,7 @@ Found by an independent model tester. After 10 s without a heartbeat, `reset` de
 
 `recover repin` and `upgrade remove` keep the timeout. They delete no state: a worker that returns is bound to its former topic IDs, or registers again. Refusing them too would need the option after every kill, and a killed worker is what `upgrade remove` is for.
 
-That was listed as a known issue, with a test of the check alone. `PausedWorkerCommandsTest` now runs both commands beside a worker that returns under load, and each input gets one result. After the repin of a recreated changelog, input or output, that worker commits nothing; without the repin, it does in three of those six cases. `RollingUpgradeIT` raises the feature level beside one. The cases of a lost control topic also pass without its fence of all sessions, so they do not show which of several guards stops that worker.
+That remains a known issue, with a test of the check alone. `PausedWorkerCommandsTest` runs both commands beside a worker that returns under load, and each input gets one result. After the repin of a recreated changelog, input or output, that worker commits nothing; without the repin, it does in three of those six cases. `RollingUpgradeIT` raises the feature level beside one. The cases of a lost control topic also pass without its fence of all sessions, so they do not show which of several guards stops that worker.
 
 **Test.** `RunningWorkerCheckTest`, `RestoreGuardIT.resetRefusesAPausedWorkerUntilTheOperatorConfirmsItsEnd`.
 

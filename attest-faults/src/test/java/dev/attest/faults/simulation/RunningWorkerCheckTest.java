@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlReader;
 import dev.attest.control.WorkerId;
+import dev.attest.faults.KnownBug;
 import dev.attest.log.Log;
 import dev.attest.recovery.RunningWorkerCheck;
 import dev.attest.runtime.BlockingScheduling;
@@ -43,6 +44,13 @@ class RunningWorkerCheckTest extends LoadedFleetTestBase {
     @Test
     void findsAWorkerThatIsSilentForFiveSeconds() {
         assertFindsPausedWorker(5_000);
+    }
+
+    /** This is the check of {@code recover repin} and {@code upgrade remove}. */
+    @Test
+    @KnownBug("worker after a pause of 60000 ms")
+    void workerThatIsSilentForAMinuteCountsAsRunning() {
+        assertFindsPausedWorker(60_000);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.check.PartitioningModel;
+import dev.attest.faults.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -70,9 +71,12 @@ class PartitionOrderCheckTest {
     }
 
     @Test
-    void acceptsALatePaymentWithAProducersTimestamp() {
+    @KnownBug("violations of the order of producers' timestamps")
+    void reportsAResultThatOvertakesAPaymentWithAnEarlierProducerTimestamp() {
         timestampType = TimestampType.CREATE_TIME;
 
-        assertThat(checkResults(1, 0).violationCount()).isZero();
+        assertThat(checkResults(1, 0).violationCount())
+                .as("violations of the order of producers' timestamps")
+                .isPositive();
     }
 }
