@@ -21,8 +21,8 @@ An abort counts only if its marker follows an election of the partition's leader
 | Seed | Cause in the simulation | Change |
 | --- | --- | --- |
 | 26003438 | The model took a torn commit's input from its worker's last fetches. One of those followed the tear, when the input had lost a marker | It takes the fetches up to the tear |
-| 27001003 | A result repeated under an accepted loss, but counted as a repeat only after a second recovery had restored the earlier state. The acceptance had ended by then | A repeat is excused if it was written while the acceptance held |
+| 27001003 | A result repeated under an accepted loss, but counted as a repeat only after a second recovery had restored the earlier state. The acceptance had ended by then | None, so it stays open. The seed passed when a repeat was excused if it was written while the acceptance held, but that widens the oracle's exclusions |
 | 27001354 | The [start that looks like a first one](second-application.md#what-remains). The worker was killed before its identity record was acknowledged, so the simulation missed that record | It sees the record when the broker stores it |
-| 26001368, 27002153 | The workers' clocks were two months slow and then went back by a day, so tasks stalled as documented. The simulated operator corrected them only an hour after the task's first timestamp, instead of a window after it | It follows the product's rule |
+| 26001368, 27002153 | The workers' clocks were two months slow and then went back by a day, so tasks stalled as documented. The simulated operator corrected them only an hour after the task's first timestamp, instead of a window after it | None, so they stay open. Both passed with the product's rule, but that excuses more stalls |
 | 27003004 | `move-input` was refused, and named `--repeat-results` | The operator passes it, and the results are then as printed |
 | 26006220 | With about 30,000 records a task, the oracle examined a commit's input once for each of its results | That is cached. The seed still needs over a minute on a loaded machine, and has not run to its end |

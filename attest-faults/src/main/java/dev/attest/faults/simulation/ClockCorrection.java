@@ -43,7 +43,7 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
             return false;
         }
         InputProgress progress = lastCommit.header().progress();
-        long limitMs = Math.min(progress.streamTimeMs() + MAX_GAP_MS, computeLeadLimitMs(progress));
+        long limitMs = Math.min(progress.streamTimeMs(), computeLeadingClockMs(progress)) + MAX_GAP_MS;
         return producer.getLastEventTimeMs() > limitMs
                 && history.listInputPartitions(partition).stream()
                         .flatMap(input -> environment
@@ -55,21 +55,14 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
                         .anyMatch(record -> record.timestamp() > limitMs);
     }
 
-    /**
-     * Returns {@link Long#MAX_VALUE} without a lead. A worker can remember the slowest clock after that has gone. The time since
-     * the first timestamp justifies no stall while it is within every window.
-     */
-    private long computeLeadLimitMs(InputProgress progress) {
+    /** Returns {@link Long#MAX_VALUE} without a lead. A worker can remember the slowest clock after that has gone. */
+    private long computeLeadingClockMs(InputProgress progress) {
         String value = progress.attributes().get("clock-lead");
         if (value == null) {
             return Long.MAX_VALUE;
         }
         String[] fields = value.split(";", -1);
         long slowestClockMs = environment.scheduler().getEpochMs() + SkewedClock.MIN_EPOCH_OFFSET_MS;
-        long windowMs = environment.workload().getProgram().getStores().stream()
-                .mapToLong(store -> store.windowSeconds() * 1_000)
-                .filter(durationMs -> durationMs > 0)
-                .reduce(MAX_GAP_MS, Math::min);
-        return Math.max(Long.parseLong(fields[0]) + windowMs, slowestClockMs + Long.parseLong(fields[1]) + MAX_GAP_MS);
+        return Math.max(Long.parseLong(fields[0]), slowestClockMs + Long.parseLong(fields[1]));
     }
 }

@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation.oracle;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,15 +17,10 @@ final class Acceptances {
     private record Key(
             Deviation.Kind kind, int task, @Nullable ConsumerRecord<byte[], byte[]> input) {}
 
-    private record Period(long startMs, long endMs) {}
-
     private final Map<Key, Long> timesMs = new HashMap<>();
 
     /** Those that a printed range names, or that have excused a difference. */
     private final Set<Key> permanentKeys = new HashSet<>();
-
-    /** The periods from the acceptance of a repeat to its removal. */
-    private final Map<Key, List<Period>> endedPeriods = new HashMap<>();
 
     void addAcceptance(Deviation deviation, int task, List<ConsumerRecord<byte[], byte[]>> inputs, long nowMs) {
         Stream.concat(
@@ -61,22 +55,8 @@ final class Acceptances {
         return firstMs;
     }
 
-    /** Returns whether a repeat of any of {@code inputs} was accepted at {@code timeMs}. A later state can be the first to show it as one. */
-    boolean isRepeatAccepted(int task, List<ConsumerRecord<byte[], byte[]>> inputs, long timeMs) {
-        return findTimeMs(Deviation.Kind.REPEATED_RESULTS, task, inputs) <= timeMs
-                || inputs.stream()
-                        .map(input -> new Key(Deviation.Kind.REPEATED_RESULTS, task, input))
-                        .flatMap(key -> endedPeriods.getOrDefault(key, List.of()).stream())
-                        .anyMatch(period -> period.startMs() <= timeMs && timeMs < period.endMs());
-    }
-
     /** Removes what only a loss without a range has accepted, unless {@link #findTimeMs} has returned it. */
-    void removeUnused(long nowMs) {
-        timesMs.forEach((key, startMs) -> {
-            if (key.kind() == Deviation.Kind.REPEATED_RESULTS && !permanentKeys.contains(key)) {
-                endedPeriods.computeIfAbsent(key, unused -> new ArrayList<>()).add(new Period(startMs, nowMs));
-            }
-        });
+    void removeUnused() {
         timesMs.keySet().retainAll(permanentKeys);
     }
 }

@@ -210,7 +210,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     /** Ends a recovery: a printed loss without a range excuses no difference that appears later. */
     public void removeUnusedAcceptances() {
         var unused = listDifferences();
-        acceptances.removeUnused(scheduler.getMonotonicMs());
+        acceptances.removeUnused();
     }
 
     /** Returns the tasks that have a difference if no acceptance counts. */
@@ -491,7 +491,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     }
 
     private boolean isRepeatAccepted(int task, List<ConsumerRecord<byte[], byte[]>> inputs, long repeatTimeMs) {
-        return acceptances.isRepeatAccepted(task, inputs, repeatTimeMs);
+        return acceptances.findTimeMs(Deviation.Kind.REPEATED_RESULTS, task, inputs) <= repeatTimeMs;
     }
 
     private long getCommitTimeMs(Step step) {
