@@ -13,6 +13,8 @@
 
 **A stall beside it.** Reading the hold showed that it compared a source's head, while the source waits for its table up to its call's time. An added stream with a backlog runs at its operator's later time, so it and its table waited for each other forever. The hold now compares the call's time.
 
+**A regression.** A model tester's backlog then ran at 9 records a second. The first exception had missed that tables wait for the merged sources without a stage, so a watermark can depend on those through a table's reader. They now stay free in that case (`#backlogsDoNotAdvanceByOneCallForEachWatermark`).
+
 **Tests.** `AddedStepsTest`: two rollbacks, and `addedStreamWithABacklogJoinsAnAddedTable`.
 
 **Cost.** While a source waits for a global table's watermark, the task's other merged sources and tables wait with it.

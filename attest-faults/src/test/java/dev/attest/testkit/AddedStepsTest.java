@@ -247,6 +247,33 @@ class AddedStepsTest {
         assertThat(job.readValues(OUTPUT)).containsExactly("key=1");
     }
 
+    /** The table waits for the copied stream, and its reader feeds the stage that shares a store with the third stream. */
+    @Test
+    void backlogsDoNotAdvanceByOneCallForEachWatermark() {
+        StreamsBuilder builder = new StreamsBuilder();
+        Topic<String, String> copied = SimulatedJob.createTopic("copied");
+        var counts = builder.stream(INPUT, record -> record.getTimestampMs())
+                .repartition("timed")
+                .leftJoin("row", builder.table(ROWS), (value, row) -> value)
+                .withValueSerde(Serdes.String())
+                .keyBy("by-value", value -> value, Serdes.String())
+                .count("counts");
+        builder.stream(OTHER)
+                .leftJoin("lookup", counts, (value, count) -> value)
+                .to(OUTPUT);
+        builder.stream(copied).to(SUMS);
+        SimulatedJob job = new SimulatedJob(builder.build(), 1);
+        for (int index = 0; index < 3_000; index++) {
+            for (Topic<String, String> topic : List.of(ROWS, INPUT, OTHER, copied)) {
+                job.sendRecord(topic, 0, "key", "key", START_MS + index);
+            }
+        }
+
+        job.restartWorker();
+
+        assertThat(job.listValues(OUTPUT).size()).isEqualTo(3_000);
+    }
+
     private static Application defineLookup(boolean hasLookup) {
         StreamsBuilder job = new StreamsBuilder();
         job.stream(OTHER)

@@ -161,9 +161,12 @@ final class OperatorGraph {
 
     /** Returns whether {@code origin}, or an operator that waits for it, can cause a stage record of one of {@code receivers}. */
     private boolean canDelay(Operator origin, List<Operator> receivers) {
+        // Every table waits for the merged sources without a stage, and each of its readers for the table.
+        boolean holdsTables = !hasStage(origin) && hasMergedSource(origin);
         return operators.stream()
                 .filter(operator -> operator.equals(origin)
                         || !operator.possibleSchedulers.isEmpty()
+                        || (holdsTables && !operator.tableInputs.isEmpty())
                         || !Collections.disjoint(operator.tableInputs, origin.callers))
                 .anyMatch(operator ->
                         !Collections.disjoint(findDescendants(operator, /* followsFeedback= */ true), receivers));

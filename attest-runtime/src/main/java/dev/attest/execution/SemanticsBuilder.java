@@ -168,7 +168,7 @@ final class SemanticsBuilder {
                 Optional.of(partitionings));
     }
 
-    /** Any stage without {@code uses} can use a store that has no declared {@code users}. */
+    /** Any stage that declares no stores can use a store that has no declared {@code users}. */
     private SortedMap<String, String> listStagePartitionings(List<Application.InputBinding<?, ?>> users) {
         List<Application.InputBinding<?, ?>> inputs = !users.isEmpty()
                 ? users
