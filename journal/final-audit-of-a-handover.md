@@ -19,6 +19,6 @@ A last round that began while another worker was placed ends once that one's cla
 
 **Cost.** A stop takes up to one acquisition and one empty commit longer.
 
-**Limit.** A successor whose acquisition takes longer than those 2 s leaves the results unaudited, as a crash does.
+**Limit.** A successor whose acquisition takes longer than those 2 s leaves the results unaudited, as a crash does. At a load average of 30 to 60 on 8 cores, the tester's script halted 3 of 12 tasks on 7628771e, and 1 and 2 on later builds. That was not traced to this limit.
 
 **Wrong guess.** That a test needs only two stops in quick succession. A simulated successor finishes its acquisition within milliseconds, so the test holds it back.
