@@ -357,6 +357,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Repeating a failover's replay lost its order](repeated-replay-of-a-failover.md)
 - [Repeated recoveries gave wrong results, or had no way on](repeated-recoveries.md)
 - [The restore of a task without a result needs an acceptance](restore-of-an-idle-task.md)
+- [`reset` took the claim of an ended process for a paused worker](claim-of-an-ended-process.md)
 
 ## Imports, backups and cut-overs
 

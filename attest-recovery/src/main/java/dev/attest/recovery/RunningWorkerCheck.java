@@ -26,17 +26,18 @@ public final class RunningWorkerCheck {
     }
 
     /**
-     * Returns a worker that has a claim, or a recent heartbeat without an exit. It can be running, paused, cut off or
+     * Returns a worker that has a claim or a recent heartbeat, and is not known to have ended. It can be running, paused, cut off or
      * killed, which no duration of silence tells apart. Blocks.
      */
     public static Optional<WorkerId> findWorkerWithoutExit(
             Log log, String applicationId, ControlView control, BlockingScheduling scheduling) {
-        return runProbe(log, applicationId, worker -> true, scheduling)
-                .flatMap(RunningWorkerProbe::findWorkerWithoutExit)
+        Optional<RunningWorkerProbe> probe = runProbe(log, applicationId, worker -> true, scheduling);
+        return probe.flatMap(RunningWorkerProbe::findWorkerWithoutExit)
                 .or(() -> IntStream.range(0, getTaskCount(applicationId, control))
                         .mapToObj(control::getTask)
                         .flatMap(task -> task.claims().stream())
                         .map(claim -> claim.value().worker())
+                        .filter(worker -> probe.isEmpty() || !probe.get().hasEnded(worker))
                         .findFirst());
     }
 

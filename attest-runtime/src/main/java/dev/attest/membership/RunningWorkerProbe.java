@@ -33,6 +33,7 @@ public final class RunningWorkerProbe implements AutoCloseable {
     private final Predicate<WorkerId> isRelevant;
     private final Scheduling scheduling;
     private final Set<WorkerId> workersWithoutExit = new HashSet<>();
+    private final Set<WorkerId> observedWorkers = new HashSet<>();
     private Request<OffsetRange> offsets;
     private @Nullable LogReader reader;
     private @Nullable Cursor cursor;
@@ -103,6 +104,11 @@ public final class RunningWorkerProbe implements AutoCloseable {
                 .or(() -> workersWithoutExit.stream().findFirst());
     }
 
+    /** Returns whether {@code worker} has sent a heartbeat, followed by its exit or by another process on its directory. */
+    public boolean hasEnded(WorkerId worker) {
+        return observedWorkers.contains(worker) && !workersWithoutExit.contains(worker);
+    }
+
     private void readHeartbeats(OffsetRange range) {
         if (cursor == null) {
             position = Math.max(range.start(), range.end() - BACKLOG_RECORD_COUNT);
@@ -127,7 +133,11 @@ public final class RunningWorkerProbe implements AutoCloseable {
         }
         // The lock on a state directory proves that its earlier processes have ended.
         workersWithoutExit.removeIf(heartbeat.worker()::hasSameDirectory);
-        if (heartbeat.state() != Heartbeat.State.EXITED && isRelevant.test(heartbeat.worker())) {
+        if (!isRelevant.test(heartbeat.worker())) {
+            return;
+        }
+        observedWorkers.add(heartbeat.worker());
+        if (heartbeat.state() != Heartbeat.State.EXITED) {
             workersWithoutExit.add(heartbeat.worker());
             runningWorker = isNew ? heartbeat.worker() : runningWorker;
         }

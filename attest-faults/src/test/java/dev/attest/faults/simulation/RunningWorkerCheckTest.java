@@ -82,6 +82,28 @@ class RunningWorkerCheckTest extends LoadedFleetTestBase {
         assertThat(findRunningWorker()).isEmpty();
     }
 
+    @Test
+    void claimOfAKilledProcessDoesNotCountOnceItsSuccessorHasExited() {
+        machine.setOnNextStart(process -> {
+            machine.setEnabled(false);
+            stopAfterJoining(process);
+        });
+        machine.crash(false);
+        runFor(30_000);
+
+        assertThat(findWorkerWithoutExit()).isEmpty();
+    }
+
+    private void stopAfterJoining(WorkerProcess process) {
+        scheduler.schedule(1, () -> {
+            if (process.getStatus() != null && process.getStatus().hasJoined()) {
+                process.requestStop();
+            } else {
+                stopAfterJoining(process);
+            }
+        });
+    }
+
     private void pauseWorker(long pauseMs) {
         var connection = machine.getProcess().getConnection();
         connection.setPaused(true);
