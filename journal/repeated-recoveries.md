@@ -13,7 +13,6 @@
 | An erasure was undone, or a failover found no snapshot of a task | `recover` recorded the former changelog only if a worker had named a store in the new control topic | It also does so before any worker has joined. A stored context inherits the predecessors of its predecessors | `StateContextTest.failoverRepeatsAnErasureAfterARecoveryBeforeAnyWorkerHasJoined` and `failoverFindsAnErasureAfterTwoRecoveriesThatCannotReadTheStore` |
 | A start position was resolved again after a reseed from an older disk and a lost control topic | Only the control topic and the store had the history after that disk's commit | An operator's commit has it as `PendingHistory`, until a worker commits | `StateContextTest.startPositionSurvivesALostControlTopicDirectlyAfterARecovery` |
 | After two failovers, a replay differed, and a total had the amount of a retry | A result whose payment was not mirrored was paired with that retry, as if the mirror had replaced its timestamp | The first such record is paired only if no result has its timestamp | `MirroredContentTest.retryIsNotReplayedInPlaceOfAnUnmirroredPayment` |
-| After a lost import and a longer window, the repeated import gave a total that lacked one payment | The lower count and the present ID made a reuse look like a repeated result | After a lost import, a result is no repeat if its ID has an earlier time | `MirroredContentTest.reusedIdCountsAfterALostImportUnderALongerWindow` |
 | A failover took the snapshot of a former changelog, and undid an erasure | A repin without access to the store had lost the predecessors. The snapshots' times, from wrong clocks, then ordered the changelogs | The stored contexts add to the predecessors in the manifests. That did not fix the seed, whose store had refused the context, so the timelines of the snapshots now outrank their times | `StateContextTest.storedChangelogKeepsThePredecessorsThatItsManifestsHaveLost` and `timelinesOrderTwoChangelogsWhoseSnapshotTimesAreWrong` |
 | A second failover repeated an erasure after the records of the region in between | The first mirror had ended before the erasure's tail, so every mirrored record seemed to precede it | If another region has repeated the erasure, the first record after its stream time ends the search | `StateContextTest.secondFailoverKeepsAnErasureBeforeTheRecordsOfTheRegionInBetween` |
 
@@ -55,7 +54,9 @@ Seeds below 220000 are those of 7628771e, and the others those of dd4685cc.
 
 ## A withdrawn fix
 
-A failover's replay under a longer window takes a reused ID for a duplicate, and so differs. After its acceptance, an opening balance can be refused without a way on, as in seed 206587. The attempt imported all results instead, and its directed test passed. The next campaigns had as many refused balances, and new halts at mirrored results after erasures. Two seeds with a longer window had wrong totals. Nobody traced these to the change, but it had no net gain, so it was reverted.
+A failover's replay under a longer window takes a reused ID for a duplicate, and so differs. After its acceptance, an opening balance can be refused without a way on, as in seed 206587. The attempt imported all results instead, and its directed test passed. The next campaigns had as many refused balances, and new halts at mirrored results after erasures. Two seeds with a longer window had wrong totals. Nobody traced these to the change, but it had no net gain, so it was reverted. `MirroredContentTest.replayUnderALongerWindowAcceptsAReusedId` shows the halt.
+
+A fix for [a reused ID after a lost import](repeated-result-after-a-lost-import.md) was reverted too.
 
 ## Campaigns
 

@@ -18,3 +18,5 @@
 **Test.** `SlowDiskStandbyTest#smallFilesOfATransferShareBackgroundJobs`: 16 files take 0.5 s of virtual time instead of 2.3 s.
 
 **Cost.** One job can sync 64 files, and a flush can wait behind it. Nothing was timed on real disks.
+
+**What remains.** Each wait for the source or for Kafka has a timeout, but the whole transfer and its local jobs have none. At 200 bytes/s, a standby that a replay completes within a minute is still incomplete then (`SlowTransferTest`, a known bug). By the code, a copy that becomes the owner continues its transfer, with a shorter timeout for each wait. No fix was built.

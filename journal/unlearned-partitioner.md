@@ -20,4 +20,4 @@ Found by an independent model tester.
 
 **Cost.** At most two rounds of appends in an application's life, and a seed per task after an upgrade. While a task cannot run to write its seed, the other tasks wait at a merchant on which the candidates disagree. A custom partitioner needs `--partitioner any`, and so does an import that contradicts the accepted merchants.
 
-**A new name after a lost control topic.** A model reviewer suspected, and a test confirmed, that a newly named hash on a state that fits no candidate rejected valid payments: it looked like an application that always ran so. A task now commits its partitioner while that is `any` or no candidate fits, and halts before a rejection under another hash (`CandidateSetTest#newNameOnAStateThatFitsNoCandidateRejectsNothingAfterALostControlTopic`). That costs about 30 bytes in those applications' commits. A task whose last commit is from 0.4.0 has no such record, so there the name is still only reported.
+**A new name after a lost control topic.** A model reviewer suspected, and a test confirmed, that a newly named hash on a state that fits no candidate rejected valid payments: it looked like an application that always ran so. A task now commits its partitioner while that is `any` or no candidate fits, and halts before a rejection under another hash (`CandidateSetTest#newNameOnAStateThatFitsNoCandidateRejectsNothingAfterALostControlTopic`). That costs about 30 bytes in those applications' commits. A task whose last commit is from 0.4.0 has no such record, so there the name is still only reported, and valid payments are rejected (`PartitionerChangeTest`, a known bug).

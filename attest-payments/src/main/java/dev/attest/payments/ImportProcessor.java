@@ -237,17 +237,13 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         }
         byte[] key = TotalKeys.encodeKey(merchant, currency);
         Total current = Objects.requireNonNullElse(totals.get(key), Total.ZERO);
-        boolean hasLostImport = total.paymentCount() != current.paymentCount() + 1
-                && ImportLedger.decodeValue(importedTotals.get(ImportLedger.getStoreKey()))
-                        .hasLostImport();
-        // A lost import can lower the count too. Under a longer window, the ID of a reuse is then still present.
-        if (total.paymentCount() <= current.paymentCount()
-                && acceptedIds.contains(merchant, paymentId)
-                && !(hasLostImport && acceptedIds.renewIfEarlier(merchant, paymentId, batchTimestampMs))) {
+        if (total.paymentCount() <= current.paymentCount() && acceptedIds.contains(merchant, paymentId)) {
             // The mirror, or an interrupted command, has repeated the result.
             return;
         }
-        if (total.paymentCount() != current.paymentCount() + 1 && !hasLostImport) {
+        if (total.paymentCount() != current.paymentCount() + 1
+                && !ImportLedger.decodeValue(importedTotals.get(ImportLedger.getStoreKey()))
+                        .hasLostImport()) {
             throw new IllegalArgumentException("the mirrored result of payment "
                     + new String(paymentId, StandardCharsets.UTF_8)
                     + " of merchant " + new String(merchant, StandardCharsets.UTF_8) + " has " + total

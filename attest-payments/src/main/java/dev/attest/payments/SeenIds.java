@@ -44,12 +44,6 @@ final class SeenIds {
         }
     }
 
-    /** Returns whether a present ID was accepted before {@code timestampMs}, and then gives it that time. */
-    boolean renewIfEarlier(byte[] merchant, byte[] paymentId, long timestampMs) {
-        return ids.restorePair(
-                ByteSlice.wrap(merchant), ByteSlice.wrap(paymentId), Math.min(timestampMs, task.getWriteTimeMs()));
-    }
-
     /** Returns false if the ID is present. */
     boolean add(ByteSlice merchant, ByteSlice paymentId) {
         if (deferredTimeMs < 0) {

@@ -54,7 +54,12 @@ final class SimulatedMirror {
 
     /** Gives each further record and its result two different times, as a mirror does for records without a timestamp. */
     void replaceTimestamps() {
-        timestampShiftMs = 1;
+        replaceTimestamps(/* shiftMs= */ 1);
+    }
+
+    /** Adds {@code shiftMs} to the timestamp of each further input record, and twice that to the others. */
+    void replaceTimestamps(long shiftMs) {
+        timestampShiftMs = shiftMs;
     }
 
     /** Copies the records from {@code offset} on again, as a mirror without exactly-once delivery does after a crash. */

@@ -127,9 +127,32 @@ class MirroredContentTest extends RegionTestBase {
         expectPlan(Loss.Kind.LATE_EXPIRY);
     }
 
-    /** The source reuses an ID that has expired. The target has twice its window. */
     @Test
     void mirroredResultRenewsAnIdThatIsPresent() {
+        long reuseMs = reuseIdUnderAShorterWindow();
+        run.mirrorTopic(Region.OUTPUT, Long.MAX_VALUE);
+        restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan()
+                .computeHash());
+
+        assertThat(sendPayment(run.target, "reused", reuseMs + 1000 * run.getWindowSeconds()))
+                .contains("duplicate");
+    }
+
+    @Test
+    @KnownBug("its replay of payments differs")
+    void replayUnderALongerWindowAcceptsAReusedId() {
+        reuseIdUnderAShorterWindow();
+        run.mirrorAll();
+        restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan()
+                .computeHash());
+
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":6,\"payment_count\":3,");
+    }
+
+    /** The source reuses an ID that has expired, and stops. The target has twice its window. Returns the reuse's timestamp. */
+    private long reuseIdUnderAShorterWindow() {
         run = new FailoverRun(/* seed= */ 5, 1, 1);
         assertThat(run.getWindowSeconds()).isGreaterThan(4);
         long startMs = run.scheduler.getEpochMs();
@@ -145,13 +168,7 @@ class MirroredContentTest extends RegionTestBase {
         assertThat(sendPayment(run.source, "reused", startMs + windowMs + 2_000))
                 .contains("accepted");
         run.source.stopWorkers();
-        run.mirrorTopic(Region.OUTPUT, Long.MAX_VALUE);
-        restoreTasks(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
-                .getPlan()
-                .computeHash());
-
-        assertThat(sendPayment(run.target, "reused", startMs + 2 * windowMs + 2_000))
-                .contains("duplicate");
+        return startMs + windowMs + 2_000;
     }
 
     /** The mirror has begun after the only result of the added partition, as if a start position had skipped its record. */
@@ -415,6 +432,43 @@ class MirroredContentTest extends RegionTestBase {
         assertThat(sendPayment(run.target)).contains("\"total_minor\":5006,\"payment_count\":13,");
     }
 
+    @Test
+    void repeatedResultWithALaterTimestampCountsOnceAfterALostImport() {
+        restoreWithARepeatedResult(/* gapWindowCount= */ 0, /* shiftMs= */ 500);
+
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":5006,\"payment_count\":13,");
+    }
+
+    @Test
+    @KnownBug("the total after the repeat")
+    void repeatedResultOfAnExpiredIdCountsOnceAfterALostImport() {
+        restoreWithARepeatedResult(/* gapWindowCount= */ 3, /* shiftMs= */ 0);
+
+        assertThat(sendPayment(run.target))
+                .as("the total after the repeat")
+                .contains("\"total_minor\":5006,\"payment_count\":13,");
+    }
+
+    /** The mirror repeats the first of two results that follow a lost import, and stops before it repeats the second. */
+    private void restoreWithARepeatedResult(int gapWindowCount, long shiftMs) {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(0);
+        importOpening(run.source, new Total(5_000, 10));
+        long timestampMs = run.scheduler.getEpochMs() / 1000 * 1000;
+        sendPayment(run.source, "first", timestampMs);
+        sendPayment(run.source, "second", timestampMs + 1000L * gapWindowCount * run.getWindowSeconds());
+        run.source.stopWorkers();
+        run.sendPayments(run.target, 1);
+        run.mirrorAll();
+        var results = run.source.readRecords(Region.OUTPUT, 0);
+        run.mirror.rewindTo(OUTPUT, results.get(results.size() - 2).offset());
+        run.mirror.replaceTimestamps(shiftMs);
+        run.mirrorTopic(Region.OUTPUT, 1);
+        restorePastALostImport(catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan()
+                .computeHash());
+    }
+
     /** The result, whose payment is not mirrored, has only the second balance's payment count. */
     @Test
     void earlierOfTwoLostBalancesDoesNotCount() {
@@ -478,6 +532,7 @@ class MirroredContentTest extends RegionTestBase {
 
     /** The second import lowers the payment count, so the reuse of the ID looks like a repeated result. */
     @Test
+    @KnownBug("the total after the reuse")
     void reusedIdCountsAfterALostImportUnderALongerWindow() {
         run = new FailoverRun(/* seed= */ 5, 1, 1);
         long startMs = run.scheduler.getEpochMs();
@@ -505,7 +560,9 @@ class MirroredContentTest extends RegionTestBase {
 
         importOpening(run.target, new Total(5_000, 0));
 
-        assertThat(sendPayment(run.target)).contains("\"total_minor\":5008,\"payment_count\":4,");
+        assertThat(sendPayment(run.target))
+                .as("the total after the reuse")
+                .contains("\"total_minor\":5008,\"payment_count\":4,");
     }
 
     private void restorePastALostImport(String... acceptedHashes) {
