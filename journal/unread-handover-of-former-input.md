@@ -7,3 +7,5 @@ The model that bound the handover attribute to its topic reported this gap. A he
 **Fix.** `repin` halts such a task, and `resume` refuses until its import partition is moved past the record. A topic ID in the record was not chosen: it would not cover the records of 0.2.0.
 
 **Test.** `HandoverRecoveryTest.unreadHandoverDoesNotStartARecreatedInput`.
+
+The damage campaign met the refusal after a restore (`--snapshots`, seed 33000274), and its operator lacked the way on. It now moves the import partition, resumes the task and repeats the cut-over, and that run ends with no unprinted loss.

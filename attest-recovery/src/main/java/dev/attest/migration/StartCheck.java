@@ -144,10 +144,15 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
         }
         ResultScan scan = new ResultScan(input, processed, replay.getStartOffsets());
         scan.scanTopicEnd(output);
+        // A read beyond the input's end would wait, and a mirror can still deliver those payments.
+        long[] stableOffsets = input.fetchOffsets(Cluster.Bound.STABLE_OFFSET);
         return processed.stream()
                 .map(SnapshotPosition::partition)
-                .filter(partition -> input.hasRecord(
-                        partition, scan.getEndOffsets()[partition], groupOffsets.getOrDefault(partition, 0L)))
+                .filter(partition -> {
+                    long groupOffset = groupOffsets.getOrDefault(partition, 0L);
+                    return groupOffset > stableOffsets[partition]
+                            || input.hasRecord(partition, scan.getEndOffsets()[partition], groupOffset);
+                })
                 .findFirst()
                 .map(
                         partition -> "Consumer group " + groupId + " shows that this application has already processed "

@@ -175,9 +175,13 @@ class MigrationSimulationTest {
         assertThat(halt.hasNote(HaltNote.IMPORTS_RESET)).isEqualTo(!event.equals("nothing"));
     }
 
-    /** The workers of a waiting region ignore the mirrored offsets of their own group, and its output has no result. */
-    @Test
-    void positionsBeforeTheOffsetsOfTheOwnGroupNeedAnAcceptance() {
+    /**
+     * The workers of a waiting region ignore the mirrored offsets of their own group, and its output has no result. Those offsets
+     * can be {@code missingOffsetCount} above the input's end.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void positionsBeforeTheOffsetsOfTheOwnGroupNeedAnAcceptance(int missingOffsetCount) {
         Job next = fixture.new Job("new", "input", "output", 1, true);
         Path positions = writeEndPositions();
         fixture.scheduler.runFor(10_000);
@@ -188,7 +192,7 @@ class MigrationSimulationTest {
                 .put(
                         input.getName(),
                         new PublishedOffset(
-                                input.getOffsets().end(),
+                                input.getOffsets().end() + missingOffsetCount,
                                 new PublishedCommit(new UUID(0, 1), 0, 9, CommitHash.NONE).encodeMetadata()));
 
         for (int attempt = 0; attempt < 2; attempt++) {
