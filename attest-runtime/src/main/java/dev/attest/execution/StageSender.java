@@ -88,7 +88,8 @@ final class StageSender extends RecordTransaction.Participant implements Destina
         long timeMs = Math.max(Math.max(source.getMaxTimestampMs(), maxTimestampMs), validMs);
         LogicalTime time = LogicalTime.max(
                 LogicalTime.max(callKey.time(), source.getPassedTime()), LogicalTime.fromTimestamp(timeMs));
-        if (!time.isBefore(progress.getStopTime())) {
+        // A call that has emitted below the stop time completes, because a floor would delay that record.
+        if (emissions.isEmpty() && !time.isBefore(progress.getStopTime())) {
             source.stopAtHead();
             throw transaction.interruptCall(PendingAnswerException.REPETITION);
         }

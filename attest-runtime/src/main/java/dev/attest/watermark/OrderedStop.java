@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * Stops the calls of all tasks at one logical time, which empties the ordered stages and changes no result. First each task
- * stops where it is. Then all continue to the round after the highest time that any has reached.
+ * stops where it is. Then all continue to the round after the highest time that any has reached. That repeats if a call has
+ * emitted records on both sides of that time.
  */
 public final class OrderedStop {
     private final WatermarkMailbox mailbox;
@@ -24,7 +25,7 @@ public final class OrderedStop {
         List<TimeReport> reports = mailbox.listTimeReports().stream()
                 .filter(report -> report.reachedStopTime().equals(stopTime))
                 .toList();
-        if (reports.size() == taskCount && stopTime.equals(LogicalTime.MIN)) {
+        if (reports.size() == taskCount && hasCallFrom(reports, stopTime)) {
             mailbox.setStopTime(reports.stream()
                     .map(report -> LogicalTime.max(report.highestTime(), report.lastCallTime()))
                     .reduce(LogicalTime.MIN, LogicalTime::max)
@@ -32,6 +33,10 @@ public final class OrderedStop {
             return false;
         }
         return reports.size() == taskCount;
+    }
+
+    private static boolean hasCallFrom(List<TimeReport> reports, LogicalTime time) {
+        return reports.stream().anyMatch(report -> !report.lastCallTime().isBefore(time));
     }
 
     public void resumeCalls() {

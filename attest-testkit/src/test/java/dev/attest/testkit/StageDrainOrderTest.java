@@ -16,6 +16,7 @@ import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.testkit.simulation.SimulatedTransaction;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rollback of an unused stage under load changes no result of the remaining stage. */
 class StageDrainOrderTest {
@@ -141,6 +143,61 @@ class StageDrainOrderTest {
         assertThat(deployment.readValues("output", PARTITION)).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callThatEmitsOnBothSidesOfTheStopTimeKeepsItsTimes(boolean requiresDeterminism) {
+        long durationMs = rollBackUnderLoad(
+                builder -> addSourceWithTwoTimes(
+                        requiresDeterminism ? builder.requireDeterminism(Duration.ofSeconds(1)) : builder, STAGE),
+                timeMs -> {
+                    sendRecordAroundARow(timeMs);
+                    expected.add(timeMs + " at " + (timeMs + 5));
+                    expected.add((timeMs + 20) + " at " + (timeMs + 55));
+                });
+
+        assertThat(deployment.readValues("output", PARTITION)).isEqualTo(expected);
+        assertThat(durationMs).isLessThan(DRAIN_TIMEOUT_MS - 2_000);
+    }
+
+    @Test
+    void stageWithARecordOfTheLastCallBeyondTheStopTimeIsRemoved() {
+        rollBackUnderLoad(
+                builder -> builder.addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE)),
+                builder -> addSourceWithTwoTimes(builder, UNUSED),
+                timeMs -> {
+                    sendRecordAroundARow(timeMs);
+                    expected.add(timeMs + " at " + (timeMs + 5));
+                });
+
+        assertThat(deployment.readValues("output", PARTITION)).isEqualTo(expected);
+    }
+
+    /** Each call emits to {@link #STAGE} at its record's timestamp, and to {@code laterStage} 50 ms after that. */
+    private static ApplicationBuilder addSourceWithTwoTimes(ApplicationBuilder builder, Topic<String, String> laterStage) {
+        return builder.addInput(INPUT, InputMode.UNTIMED, task -> {
+            var first = task.getOutput(STAGE);
+            var second = task.getOutput(laterStage);
+            return record -> {
+                first.emit("key", "", record.getTimestampMs(), List.of());
+                second.emit("key", "", record.getTimestampMs() + 50, List.of());
+            };
+        });
+    }
+
+    /** At {@link #STOP_TIME_MS}, the later row sets the stop time before the record's transaction commits. */
+    private void sendRecordAroundARow(long timeMs) {
+        SimulatedTransaction transaction = deployment.cluster.beginTransaction();
+        transaction.append(createRecord("input", timeMs + 5));
+        deployment.cluster.append(createRecord("rows", timeMs));
+        deployment.cluster.append(createRecord("rows", timeMs + 20));
+        if (timeMs == STOP_TIME_MS) {
+            deployment.scheduler.runFor(500);
+            var unused = deployment.getWorker(1).requestStop();
+            deployment.scheduler.runFor(1_300);
+        }
+        transaction.commit();
+    }
+
     @Test
     void prioritySourceDoesNotAdvanceStreamTimePastAStoppedSource() {
         rollBackUnderLoad(
@@ -178,10 +235,14 @@ class StageDrainOrderTest {
 
     /** Returns the simulated duration of the last worker's stop. {@code sendRecords} takes a timestamp. */
     private long rollBackUnderLoad(UnaryOperator<ApplicationBuilder> addSources, LongConsumer sendRecords) {
+        return rollBackUnderLoad(addSources, addSources, sendRecords);
+    }
+
+    private long rollBackUnderLoad(UnaryOperator<ApplicationBuilder> addSources, UnaryOperator<ApplicationBuilder> addNextSources, LongConsumer sendRecords) {
         Application previous = addSources.apply(createBuilder()).build();
         deployment.deploy(previous, 0, 1);
         deployment.deploy(
-                addSources
+                addNextSources
                         .apply(createBuilder())
                         .addRepartition(UNUSED, task -> record -> {})
                         .build(),
