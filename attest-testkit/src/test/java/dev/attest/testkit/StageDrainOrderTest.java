@@ -173,7 +173,8 @@ class StageDrainOrderTest {
     }
 
     /** Each call emits to {@link #STAGE} at its record's timestamp, and to {@code laterStage} 50 ms after that. */
-    private static ApplicationBuilder addSourceWithTwoTimes(ApplicationBuilder builder, Topic<String, String> laterStage) {
+    private static ApplicationBuilder addSourceWithTwoTimes(
+            ApplicationBuilder builder, Topic<String, String> laterStage) {
         return builder.addInput(INPUT, InputMode.UNTIMED, task -> {
             var first = task.getOutput(STAGE);
             var second = task.getOutput(laterStage);
@@ -238,7 +239,10 @@ class StageDrainOrderTest {
         return rollBackUnderLoad(addSources, addSources, sendRecords);
     }
 
-    private long rollBackUnderLoad(UnaryOperator<ApplicationBuilder> addSources, UnaryOperator<ApplicationBuilder> addNextSources, LongConsumer sendRecords) {
+    private long rollBackUnderLoad(
+            UnaryOperator<ApplicationBuilder> addSources,
+            UnaryOperator<ApplicationBuilder> addNextSources,
+            LongConsumer sendRecords) {
         Application previous = addSources.apply(createBuilder()).build();
         deployment.deploy(previous, 0, 1);
         deployment.deploy(
