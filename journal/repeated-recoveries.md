@@ -45,7 +45,7 @@ These halts and needless losses are open. No fix was built for them:
 | --- | --- | --- |
 | A replay around an imported opening balance differs, in about 1 of 2,000 lives | The order of that import is lost, so totals are not compared. But after an election in the input only totals can show other records, so they are compared anyway | `MirroredContentTest.restoreAcrossAnImportedBalanceAndAnElectionNeedsNoAcceptance` |
 | An input that was added again is not located | A snapshot has no tail of an input that the job does not read | `StateContextTest.failoverLocatesAnInputThatWasAddedAgainAfterTheSnapshot` |
-| After `recover`, a task waits for a cut-over | The only surviving disk had the task's copy from before the failover | Seeds 211436 and 225496. The generator does not repeat the failover |
+| After `recover`, a task waits for a cut-over | The only surviving disk had the task's copy from before the failover | `StateContextTest.taskRunsAfterARecoveryFromADiskThatPrecedesTheFailover`. Repeating the failover is a way on, which the generator does not take |
 | A state from during a failover cannot reproduce the later results | Not traced | Seeds 215068, 218499 and 228295 |
 | Single refusals and stalls | Not traced | Seeds 218318, 228089, 231376, 233537, 237245 and 239114 |
 | A record before a cancelled start position has no result yet | Not traced. The model may check before the task has repeated its results | Seed 238938 |

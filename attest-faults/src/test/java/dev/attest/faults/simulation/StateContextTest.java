@@ -798,6 +798,27 @@ class StateContextTest {
     }
 
     @Test
+    @KnownBug("RUNNING:HANDOVER")
+    void taskRunsAfterARecoveryFromADiskThatPrecedesTheFailover() {
+        first.runVersion();
+        takeLastSnapshot();
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+        second.stopWorker();
+        StateDisk earlierDisk = second.machine.getDisk().copy(1);
+        second.startWorker(HELD_INPUT);
+        failOver(second);
+        second.processRecord();
+        second.loseChangelog();
+        second.machine.replaceDisk(earlierDisk);
+
+        second.recover();
+        second.startWorker(HELD_INPUT);
+
+        assertThat(second.processRecord()).matches("\\[\\d+]");
+    }
+
+    @Test
     void restoreFindsTheSnapshotsAfterARunningWorkerHasCommittedToARecreatedChangelog() {
         first.runVersion();
         takeLastSnapshot();
