@@ -35,6 +35,7 @@ final class MirroredSnapshot {
     private final int task;
     private final InputWriters writers;
     private final Map<TopicPartition, Optional<OffsetRange>> laterRanges = new HashMap<>();
+    private final Map<TopicPartition, OffsetRange> initialGaps = new LinkedHashMap<>();
 
     MirroredSnapshot(DamagedLog log, StoredSnapshot snapshot, InputWriters writers) {
         this.writers = writers;
@@ -139,7 +140,7 @@ final class MirroredSnapshot {
 
     /**
      * A snapshot without a record in any tail fits the start of every mirror. Makes its inputs count as not located if the mirror
-     * can have begun at later records. Blocks.
+     * can have begun after records that a later snapshot has read. Blocks.
      *
      * @param later the task's newer snapshots
      */
@@ -149,7 +150,15 @@ final class MirroredSnapshot {
             return;
         }
         for (TopicPartition input : listInputs()) {
-            if (mayLackFirstRecords(input, later)) {
+            List<MirroredSnapshot> ahead = later.stream()
+                    .filter(other -> other.hasTailRecords(input) && other.getOffset(input) > getOffset(input))
+                    .toList();
+            Optional<Long> resultOffset = findFirstResult(input).map(RecordSummary::inputOffset);
+            if (ahead.isEmpty()) {
+                resultOffset
+                        .filter(offset -> hasGapBefore(input, offset))
+                        .ifPresent(offset -> initialGaps.put(input, new OffsetRange(getOffset(input), offset)));
+            } else if (mayLackFirstRecords(input, resultOffset, ahead)) {
                 log.printLine("Task " + task + ": snapshot " + snapshot.entry().number()
                         + " does not fit, because the mirror of " + input + " can lack the first records after offset "
                         + getOffset(input));
@@ -158,12 +167,48 @@ final class MirroredSnapshot {
         }
     }
 
-    private boolean mayLackFirstRecords(TopicPartition input, List<MirroredSnapshot> later) {
-        List<MirroredSnapshot> ahead = later.stream()
-                .filter(other -> other.hasTailRecords(input) && other.getOffset(input) > getOffset(input))
-                .toList();
+    /**
+     * Returns the other cluster's offsets between this snapshot and the first mirrored result, where {@link #checkMirrorStart} has
+     * found many, and no later snapshot has their records. Those are aborted, or else the mirror has skipped them.
+     */
+    Map<TopicPartition, OffsetRange> getInitialGaps() {
+        return initialGaps;
+    }
+
+    private boolean mayLackFirstRecords(
+            TopicPartition input, Optional<Long> resultOffset, List<MirroredSnapshot> ahead) {
+        if (resultOffset.isPresent()
+                && ahead.stream().anyMatch(other -> other.getOffset(input) <= resultOffset.get())) {
+            return true;
+        }
+        boolean isSuspect = resultOffset
+                .map(offset -> hasGapBefore(input, offset))
+                .orElseGet(() -> precedesFirstRecord(input, ahead));
+        return isSuspect && ahead.stream().noneMatch(other -> other.matchesPartitionStart(input));
+    }
+
+    private boolean hasGapBefore(TopicPartition input, long resultOffset) {
+        return resultOffset - getOffset(input) > MirroredResults.MAX_USUAL_GAP;
+    }
+
+    /** A snapshot of {@code ahead} does not reflect a record whose timestamp exceeds its stream time. */
+    private boolean precedesFirstRecord(TopicPartition input, List<MirroredSnapshot> ahead) {
+        long timestampMs = findFirstRecord(
+                        input, record -> new RecordSummary(record.offset(), 0, null, record.timestamp(), false))
+                .map(RecordSummary::timestampMs)
+                .orElse(Long.MAX_VALUE);
+        return ahead.stream().anyMatch(other -> other.getProgress().streamTimeMs() < timestampMs);
+    }
+
+    private boolean matchesPartitionStart(TopicPartition input) {
+        RecordTail tail = snapshot.manifest().tails().get(input.toString());
+        return tail != null
+                && new TailSearch(log, input, InputProbe.getOffsets(log, input), tail).matchesPartitionStart();
+    }
+
+    private Optional<RecordSummary> findFirstResult(TopicPartition input) {
         ResultFormat format = TaskResults.findFormat(log);
-        Optional<RecordSummary> result = format == null
+        return format == null
                 ? Optional.empty()
                 : listOwnOutputs().stream()
                         .flatMap(output ->
@@ -171,17 +216,6 @@ final class MirroredSnapshot {
                                         output, record -> TaskResults.parseResult(format, record, input.partition()))
                                         .stream())
                         .findFirst();
-        if (result.isPresent()) {
-            long offset = result.get().inputOffset();
-            return offset - getOffset(input) > MirroredResults.MAX_USUAL_GAP
-                    || ahead.stream().anyMatch(other -> other.getOffset(input) <= offset);
-        }
-        // A later snapshot does not reflect a record whose timestamp exceeds its stream time.
-        long timestampMs = findFirstRecord(
-                        input, record -> new RecordSummary(record.offset(), 0, null, record.timestamp(), false))
-                .map(RecordSummary::timestampMs)
-                .orElse(Long.MAX_VALUE);
-        return ahead.stream().anyMatch(other -> other.getProgress().streamTimeMs() < timestampMs);
     }
 
     private Optional<RecordSummary> findFirstRecord(

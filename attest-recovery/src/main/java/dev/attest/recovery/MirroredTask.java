@@ -128,6 +128,7 @@ final class MirroredTask {
         losses.addAll(erasures.locateRemaining(
                 log, selected.getWriters(), pairing == null ? Map.of() : pairing.skippedRanges()));
         checkWindows(log);
+        selected.getInitialGaps().forEach(this::addInitialGap);
         List<TopicPartition> expired = Stream.concat(selected.listInputs().stream(), outputs.stream())
                 .filter(selected::mayLackLaterRecords)
                 .toList();
@@ -139,6 +140,15 @@ final class MirroredTask {
                             + " Pass a current copy of the store if there is one");
         }
         inputRanges.forEach((input, range) -> checkWriters(selected, input, range.start()));
+    }
+
+    private void addInitialGap(TopicPartition input, OffsetRange gap) {
+        addLoss(
+                Loss.Kind.INCOMPLETE_STATE,
+                "the first mirrored result of " + input + " names offset " + gap.end()
+                        + " of the other cluster, and no snapshot has a record from offset " + gap.start()
+                        + " on. If those between were aborted, nothing is lost. Otherwise the mirror has skipped them,"
+                        + " and the state and the output lack them");
     }
 
     /** Nothing shows which results since the snapshot have had its shorter window.  */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -102,12 +103,7 @@ record TailSearch(DamagedLog log, TopicPartition partition, OffsetRange range, R
 
     /** Handles a tail without predecessors, and a mirror that lacks its first records, as after retention. */
     private OptionalLong matchLogStart() {
-        List<HashedRecord> first = new ArrayList<>();
-        try (RecordScanner scanner = new RecordScanner(log, partition, range.start(), range.end())) {
-            while (first.size() < tail.hashes().size() && scanner.advance()) {
-                first.add(hashRecord(scanner));
-            }
-        }
+        List<HashedRecord> first = readFirstRecords(tail.hashes().size());
         int minCount =
                 tail.isExpired() ? 1 : Math.min(MIN_SUFFIX_COUNT, tail.hashes().size());
         for (int count = first.size(); count >= minCount; count--) {
@@ -116,6 +112,25 @@ record TailSearch(DamagedLog log, TopicPartition partition, OffsetRange range, R
             }
         }
         return tail.isExpired() ? OptionalLong.of(range.start()) : OptionalLong.empty();
+    }
+
+    /** Returns whether the mirror begins with the first records of the other cluster's partition, even if it ends early. Blocks. */
+    boolean matchesPartitionStart() {
+        List<HashedRecord> first = tail.isWholePartition()
+                ? readFirstRecords(Math.min(MIN_SUFFIX_COUNT, tail.hashes().size()))
+                : List.of();
+        return !first.isEmpty()
+                && IntStream.range(0, first.size()).allMatch(index -> matchesRecord(index, first.get(index)));
+    }
+
+    private List<HashedRecord> readFirstRecords(int maxCount) {
+        List<HashedRecord> first = new ArrayList<>();
+        try (RecordScanner scanner = new RecordScanner(log, partition, range.start(), range.end())) {
+            while (first.size() < maxCount && scanner.advance()) {
+                first.add(hashRecord(scanner));
+            }
+        }
+        return first;
     }
 
     private boolean matchesSuffix(Collection<HashedRecord> records) {

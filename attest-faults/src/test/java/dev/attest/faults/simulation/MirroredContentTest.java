@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -74,11 +75,71 @@ class MirroredContentTest extends RegionTestBase {
                         name, getPartition(run.source, name).getOffsets().end()));
         run.runFor(120_000);
         processWithoutSnapshot(laterCount);
+        run.mirror.replaceProducer(List.of(INPUT, OUTPUT));
         run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
         run.mirrorTopic(Region.OUTPUT, mirrorsResults ? Long.MAX_VALUE : 0);
+        run.target.isMirrorFirst = true;
 
-        assertThat(expectPlan(Loss.Kind.UNVERIFIED_RESULTS).losses().get(0).description())
-                .contains("gets its latest state");
+        Plan plan = expectPlan(hasLaterSnapshot ? Loss.Kind.UNVERIFIED_RESULTS : Loss.Kind.INCOMPLETE_STATE);
+        assertThat(plan.losses().get(0).description())
+                .contains(hasLaterSnapshot ? "gets its latest state" : "the mirror has skipped them");
+    }
+
+    @Test
+    void failoverAfterAnAbortedFirstTransactionIsExactOnceAccepted() {
+        mirrorAfterAnAbortedFirstTransaction();
+
+        failOver(expectPlan(Loss.Kind.INCOMPLETE_STATE).computeHash());
+    }
+
+    @Test
+    @KnownBug("needs an acceptance")
+    void failoverAfterAnAbortedFirstTransactionNeedsNoAcceptance() {
+        mirrorAfterAnAbortedFirstTransaction();
+        run.stopSource();
+
+        assertThatCode(this::restoreTasks).as("needs an acceptance").doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug("needs an acceptance")
+    void failoverBeforeTheFirstMirroredRecordNeedsNoAcceptance() {
+        startRegions(1);
+        run.sendPayments(run.source, 100);
+        takeSnapshot();
+        run.stopSource();
+
+        assertThatCode(this::restoreTasks).as("needs an acceptance").doesNotThrowAnyException();
+    }
+
+    @Test
+    void laterSnapshotProvesThatTheMirrorHasSkippedOnlyAbortedRecords() {
+        startRegions(1);
+        abortFirstTransaction();
+        run.sendPayments(run.source, 100);
+        takeSnapshot();
+        run.mirror.replaceProducer(List.of(INPUT, OUTPUT));
+        run.mirrorTopic(Region.INPUT, 50);
+        run.mirrorTopic(Region.OUTPUT, 40);
+        run.target.isMirrorFirst = true;
+        failOver();
+    }
+
+    private void mirrorAfterAnAbortedFirstTransaction() {
+        startRegions(1);
+        rejectSourceWrites();
+        abortFirstTransaction();
+        processWithoutSnapshot(100);
+        run.mirror.replaceProducer(List.of(INPUT, OUTPUT));
+        run.mirrorAll();
+        run.target.isMirrorFirst = true;
+    }
+
+    private void abortFirstTransaction() {
+        var aborted = run.source.getCluster().beginTransaction();
+        IntStream.range(0, 50)
+                .forEach(index -> aborted.append(new ProducerRecord<>(Region.INPUT, 0, new byte[1], new byte[1])));
+        aborted.abort();
     }
 
     @ParameterizedTest
