@@ -333,6 +333,16 @@ abstract class LogContract {
     }
 
     @Test
+    void commitsOfThousandsOfTasksCanBeExpectedAtOnce() {
+        TransactionWriter writer = fixture.waitFor(log.openWriter(UUID.randomUUID()));
+        for (int index = 0; index < 20_000; index++) {
+            writer.expectCommit(0);
+        }
+        fixture.waitFor(fixture.commit(writer, "0"));
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("0");
+    }
+
+    @Test
     void fenceDuringACommitDecidesItAtomically() {
         for (int round = 0; round < 10; round++) {
             UUID sessionId = UUID.randomUUID();

@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -46,6 +47,7 @@ public class ProducerWriter implements TransactionWriter {
     private final MarkerWait markerWait;
     private final MarkerQueueEstimator markerQueue = new MarkerQueueEstimator();
     private final BlockingQueue<Integer> expectedPartitions = new LinkedBlockingQueue<>();
+    private final AtomicBoolean isExpectedTransactionQueued = new AtomicBoolean();
     private volatile CompletableFuture<Boolean> readiness = CompletableFuture.completedFuture(true);
     private volatile boolean isCommitRequested;
     private volatile boolean isClosed;
@@ -95,7 +97,13 @@ public class ProducerWriter implements TransactionWriter {
     @Override
     public void expectCommit(int partition) {
         expectedPartitions.add(partition);
-        submit(() -> beginExpectedTransaction(new HashSet<>()));
+        // Queued calls that complete at once run recursively, so one call for each task could overflow the stack.
+        if (isExpectedTransactionQueued.compareAndSet(false, true)) {
+            submit(() -> {
+                isExpectedTransactionQueued.set(false);
+                return beginExpectedTransaction(new HashSet<>());
+            });
+        }
     }
 
     @Override
