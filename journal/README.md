@@ -478,6 +478,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [An export could count mirrored payments twice](export-before-mirrored-payments.md)
 - [An old refusal failed a resumed import](old-refusal-of-a-resumed-import.md)
 - [A cut-over dropped an unfinished erasure](unfinished-erasure-at-a-cutover.md)
+- [After a lost import, a repeated result put an older total back](repeated-result-after-a-lost-import.md)
 
 ## Snapshots, growth and deployment
 
