@@ -8,6 +8,8 @@
 
 **Cost.** A changed partitioning is refused even if it would move no key. A worker that moves a store across a stage reads the last commit of every task before it joins.
 
+**Open: a needless refusal.** A model tester added `repartition()` between a `SAME_AS_INPUT` topic and its count. The producers used murmur2, so no key moved, and the version ran before this check. The check compares only the declared partitionings, not the hash that the written topic inherits. It stays, because the same change loses state without a report under another hash. No fix was tried (`JobChangeLimitsTest#stageThatMovesNoKeyBehindAWrittenTopicIsAccepted`).
+
 ## The stage behind a merge can close a cycle
 
 The same tester upgraded a job of 0.4.0 that joins `merge(staged, source)` with an aggregate of `staged`. The [added stage](upgrade-moves-merged-keys.md) shares a store with its own writer, so `build()` refused the job, in 3 of 1,456 random graphs.

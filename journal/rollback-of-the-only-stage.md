@@ -18,3 +18,4 @@
 **Tests.** `AddedStepsTest`: two rollbacks, and `addedStreamWithABacklogJoinsAnAddedTable`.
 
 **Cost.** While a source waits for a global table's watermark, the task's other merged sources and tables wait with it.
+A model tester measured that on live traffic, with an idle global table: the latency of a stream that was only copied rose from 0.3 s to 5.5 s, which is the maximum delay. The hold stays, because a stream that leads by that delay makes the other's waiting records late after a rollback. No narrower hold was tried (`AddedStepsTest#copiedStreamDoesNotWaitForTheGlobalTableOfAnother`, a known bug).

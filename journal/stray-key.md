@@ -21,6 +21,8 @@ Only a later record, in another task, separates them. To halt there, the first t
 
 **An empty key halted a healthy job.** A model tester found that librdkafka sends an empty key to a random partition, so three of four tasks of a join halted. While its hash is a candidate, an empty key now neither halts a task nor counts as evidence (`SourcePartitionsTest#emptyKeyInAnyPartitionNeitherHaltsNorEndsTheCheck`).
 
+**The declaration does not suffice with more partitions than tasks.** A model tester ran 4 partitions on 2 tasks, and the pinned key still halted its task. `InputPartitions.findMisrouting` guards against a producer that has used another partition count, whose record looks the same, and ignores the declaration. `attest recover accept-growth` ends that check. No fix was tried (`SourcePartitionsTest#declaredCustomPartitionerMeetsNoHaltWithSeveralPartitionsInATask`).
+
 **What stays open.**
 
 | Case | The other history, which must not halt |

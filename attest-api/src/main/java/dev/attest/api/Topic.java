@@ -56,7 +56,8 @@ public record Topic<K, V>(
     /**
      * Returns this topic as an input whose producers choose some keys' partitions by a rule of their own. A key that contradicts
      * the default partitioner of the earlier keys then halts no task, so the producers must agree on each key's partition. The
-     * declaration adds no stage and moves no state, and a deployment may add or remove it.
+     * declaration adds no stage and moves no state, and a deployment may add or remove it. A topic with more partitions than
+     * tasks also needs {@code attest recover accept-growth}.
      */
     public Topic<K, V> withCustomPartitioner() {
         return new Topic<>(name, keySerde, valueSerde, isManaged, hasAnyPartitionCount, true);

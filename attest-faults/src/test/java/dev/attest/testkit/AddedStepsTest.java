@@ -13,6 +13,7 @@ import dev.attest.api.WindowSpec;
 import dev.attest.dsl.KStream;
 import dev.attest.dsl.StreamsBuilder;
 import dev.attest.dsl.TimeWindows;
+import dev.attest.faults.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
@@ -134,6 +135,27 @@ class AddedStepsTest {
                 .build());
 
         assertThat(job.readValues(SUMS)).hasSize(10).containsOnly("1");
+    }
+
+    @Test
+    @KnownBug("the copies after 2 s")
+    void copiedStreamDoesNotWaitForTheGlobalTableOfAnother() {
+        StreamsBuilder builder = new StreamsBuilder();
+        builder.stream(INPUT)
+                .leftJoin("rate", builder.globalTable(ROWS), (key, value) -> key, (value, row) -> value)
+                .to(SUMS);
+        builder.stream(OTHER).to(OUTPUT);
+        SimulatedJob job = new SimulatedJob(builder.build(), 1);
+        job.restartWorker();
+
+        job.sendRecord(INPUT, 0, "key", "joined", job.scheduler.getEpochMs());
+        job.scheduler.runFor(300);
+        job.sendRecord(OTHER, 0, "key", "copied", job.scheduler.getEpochMs());
+        job.scheduler.runFor(2_000);
+        List<String> earlyValues = job.listValues(OUTPUT);
+
+        assertThat(job.readValues(OUTPUT)).containsExactly("copied");
+        assertThat(earlyValues).as("the copies after 2 s").containsExactly("copied");
     }
 
     private static Application defineJoin(boolean hasGlobalTable) {

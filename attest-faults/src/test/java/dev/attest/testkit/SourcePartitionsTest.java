@@ -265,6 +265,24 @@ class SourcePartitionsTest {
         assertThat(driver.readOutput(OUTPUT)).hasSize(KEY_COUNT + 1);
     }
 
+    @Test
+    @KnownBug("the record is misrouted")
+    void declaredCustomPartitionerMeetsNoHaltWithSeveralPartitionsInATask() {
+        SimulatedJob job = new SimulatedJob(createCountJob(INPUT.withCustomPartitioner()), 2);
+        job.restartWorker();
+        job.cluster.addPartition(INPUT.name());
+        job.cluster.addPartition(INPUT.name());
+        DriverWorker worker = job.restartWorker();
+        for (int index = 0; index <= KEY_COUNT; index++) {
+            String key = "key-" + index;
+            int partition = Partitioner.MURMUR2.selectPartition(key.getBytes(UTF_8), 4);
+            job.sendRecord(INPUT, index == KEY_COUNT ? (partition + 1) % 4 : partition, key, "", index);
+        }
+        job.settle();
+
+        assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
+    }
+
     /** The default partitioner of librdkafka chooses a random partition for an empty key. */
     @Test
     void emptyKeyInAnyPartitionNeitherHaltsNorEndsTheCheck() {

@@ -9,11 +9,14 @@ import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
+import dev.attest.api.Partitioning;
 import dev.attest.api.Processor;
 import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
 import dev.attest.api.Topic;
 import dev.attest.config.ConfigurationException;
+import dev.attest.dsl.KStream;
+import dev.attest.dsl.StreamsBuilder;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.testkit.TestDriver;
@@ -168,6 +171,29 @@ class JobChangeLimitsTest {
             String key = "key-" + index;
             driver.sendToPartition(input, Partitioner.CRC32.selectPartition(key.getBytes(UTF_8), 2), key, "name", 0);
         }
+    }
+
+    private static Application createCountBehindTopic(boolean hasStage) {
+        Topic<String, String> middle = Topic.of("middle", STRINGS, STRINGS);
+        StreamsBuilder job = new StreamsBuilder();
+        job.stream(INPUT).to(middle, Partitioning.SAME_AS_INPUT);
+        KStream<String, String> stream = job.stream(middle);
+        var unused = (hasStage ? stream.repartition("by-key") : stream).count("counts");
+        return job.build();
+    }
+
+    @Test
+    @KnownBug("keys would lose their state")
+    void stageThatMovesNoKeyBehindAWrittenTopicIsAccepted() {
+        TestDriver driver = new TestDriver(createCountBehindTopic(false), 2);
+        for (int index = 0; index < 200; index++) {
+            driver.send(INPUT, "key-" + index, "name", 0);
+        }
+        driver.processInput();
+
+        driver.crashAndUpgrade(createCountBehindTopic(true));
+
+        assertThatCode(driver::processInput).doesNotThrowAnyException();
     }
 
     private static ApplicationBuilder defineCopy() {
