@@ -24,4 +24,6 @@
 
 **Not solved by this rule.** A [long first load](long-first-table-load.md) of a custom table still halts at a gap that can hide a tombstone. That row has no later record, so no range ends its doubt. Deferring the halt to the first read would only move it.
 
+**A global table passes no gap either.** [An attempt](../experiments/table-downtime/README.md) replaced its refusal by the range of a custom table. The needless halt ended, but a record at time 25 joined the row of time 10 instead of the removed one of time 20, without a halt. That happened in another task, and in the table's own too. The range is known only to the task that forwards the rows, and ends at an offset of the source, while the readers run later, behind the stage. An exact fix must send the range's times and keys to every task through the stage, which needs a new kind of stage record. That was not built, and nothing was tried for a table behind an ordered stage.
+
 **Tests.** `CompactedRowTest`: four kinds of join, and random stops and compactions against an uncompacted model.

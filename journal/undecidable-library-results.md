@@ -33,4 +33,6 @@ A program can state the change with `withVersion` and a migration.
 
 The gap in the offsets is the same if the removed record had another key. So a plan that kept such entries could not be exact either, and would need the acceptance that the present one needs. The task stays halted with all its entries until the operator decides.
 
+[An attempt](../experiments/table-downtime/README.md) recorded each key that another processor had written last in an internal store, and the reload kept those. The test of the first history then passed. In the second, the task went on to read the entry that the missed tombstone had deleted. That exchanges one wrong result for another, and adds a write to every row, so it was not kept.
+
 Only entries that 0.4.0 has written are deleted without that printed loss. Printing it for every task that 0.4.0 has run would make each reload of an ordinary join need `--skip-results`, which also accepts other losses.
