@@ -89,7 +89,7 @@ This section replaces the verdicts above where they differ. The reviewer read th
 
 The erasures that are only printed have a row. The halt at a pinned key now spares applications that began below level 5, and is a known issue for new ones.
 
-## From 7628771e to 8ce89e65
+## From 7628771e to 9657d5c1
 
 A model reviewer who wrote none of these changes read them. It ran only the nine former seeds of `LifeSimulationTest`, which pass on 9ba3a1a6.
 
@@ -99,19 +99,20 @@ A model reviewer who wrote none of these changes read them. It ran only the nine
 | `ProcessObserver` | Corrects a real error: it missed an identity record that was stored, but not acknowledged |
 | `LifeDeployments`, `JobVersionSimulation` | Correct real errors of the generators: a pending stop made a second canary, and a deployment counted as ended before its inputs were agreed. The oracles are unchanged |
 | `JobFeatures` | As strict. Grace periods reach 45 s |
-| `Operator` | As strict. It follows one refusal's advice, and the oracle excuses only what that plan prints |
+| `Operator` | As strict. It follows the advice of two refusals, and the oracle excuses only what those plans print |
 | `LifeOperator` | Stricter in two rules. It also repeats a command whose barrier got no reply |
 | `PaymentsLifeModel`, `LifeTopicLosses`, `LostDecisionTest`, `LevelRestorationTest`, `RestoreSimulationTest`, `RewiredStepsTest` | Stricter |
 | `ResultOracle`, `HandlerDelaysTest`, `SourcePartitionsTest`, `LostTakeoverTest`, `RestoreStateTest`, `VersionedRegion` | As strict |
 | `AddedStepsTest`, `JobVersionSimulationTest`, `StateContextTest`, `PartitionOrderCheckTest` | Former known bugs pass with their assertions |
+| `MirroredContentTest`, `MigrationSimulationTest`, `StageDrainOrderTest`, `SimulatedMirror` | As strict. One case expects the plan of a later fix, and the test of a reverted fix is a known bug with its assertion |
 | `LifeSimulationTest` | Had lost both known bugs and their rows. The rows are back, with new seeds for wrong results. For refusals, only directed tests remain |
 | `RunningWorkerCheckTest`, `LifeModel` | Were weaker, and are restored: a known bug was removed without a fix, and one erased key excused its whole task |
 | `Acceptances`, `ClockCorrection` | Their changes corrected real errors of the oracle, but were withdrawn. Three seeds that passed with them are open |
 
 No test remains weaker. The reviewer found no new wrong result in plain use. These points are open:
 
-- **New halts and refusals.** A misrouted payment in a lookback halts its task, also in an application of 0.4.0 that is upgraded within it. `build()` refuses a job of 0.4.0 whose merge gains a stage that closes a cycle. Both have a documented way on.
+- **New halts and refusals.** A misrouted payment in a lookback halts its task, also in an application of 0.4.0 that is upgraded within it. `build()` refuses a job of 0.4.0 whose merge gains a stage that closes a cycle. Both have a documented way on. Known issues list three further costs of these fixes: a refused stage that moves no key, the wait behind an idle global table, and a needless plan after a failover from an empty snapshot.
 - **Formats.** The commit field 41 and the attribute `unverified-partitioner` are also written at level 4. Both are optional. The reviewer made no mixed run.
 - **Protocol.** The check for a successor before a checkpoint, and the empty commit after a rotation, [have no Spin model](checkpoint-of-a-former-owner.md#the-models).
-- **A replay under a longer window.** Its [withdrawn fix](repeated-recoveries.md#a-withdrawn-fix) leaves a refusal without a way on, which has no test of its own.
-- **A suspected wrong total.** After a lost import, a repeated result with a later timestamp counts as a reuse, and puts its older total back. That needs a mirror that replaces timestamps and repeats only some results. It was not reproduced.
+
+The reviewer suspected [a wrong total after a lost import](repeated-result-after-a-lost-import.md). A test confirmed it, and that change was reverted.
