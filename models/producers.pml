@@ -5,6 +5,7 @@
  * - One task and one partition. Transaction n writes record n, on any ID of the current generation,
  *   which covers both the IDs that are used in turn and the spare one.
  * - Each request is atomic and durable; fence.pml shows how a client establishes that for one ID.
+ * - An idle transaction has begun early and has no record. Its commit and the confirmation of that are one step.
  * - A quota only delays requests, which every interleaving includes.
  * - The old claim has offset 1. One rival claims the task, and can release it again.
  */
@@ -13,6 +14,9 @@
 #endif
 #ifndef MAX_TRANSACTIONS
 #define MAX_TRANSACTIONS 3
+#endif
+#ifndef MAX_IDLE_TRANSACTIONS
+#define MAX_IDLE_TRANSACTIONS 0
 #endif
 #define ALL_IDS (2 * ID_COUNT)
 
@@ -23,6 +27,9 @@
 #define PREPARE_ABORT 4
 #define COMPLETE_ABORT 5
 
+#define IDLE_REQUESTED 1
+#define IDLE_OPEN 2
+
 /* The coordinators and the partition. The sets of records are bit masks. */
 byte state[ALL_IDS], epoch[ALL_IDS], unmarked[ALL_IDS], unmarked_epoch[ALL_IDS];
 bool has_partition[ALL_IDS];
@@ -31,6 +38,7 @@ byte committed, visible, undecided;
 /* The session. */
 byte known_epoch[ALL_IDS], in_flight[ALL_IDS];
 byte generation, started_count, in_flight_count, confirmed_count, count_at_renewal;
+byte idle_state[ALL_IDS], idle_count;
 bool has_ended;
 
 /* The control topic. An offset of 0 stands for no live claim. */
@@ -58,6 +66,12 @@ bool has_rival_run;
 #else
 #define HAS_MARKERS (unmarked[id] == 0)
 #endif
+#ifdef IDLE_WITHOUT_MARKER_WAIT
+#define MAY_BEGIN_IDLE true
+#else
+#define MAY_BEGIN_IDLE HAS_MARKERS
+#endif
+#define IS_IDLE_OPEN (idle_state[id] == IDLE_OPEN && state[id] == ONGOING)
 
 /* A marker decides all records of its producer that have none. */
 inline write_marker(is_commit) {
@@ -81,11 +95,13 @@ active [ALL_IDS] proctype run_id() {
   /* The session seals a transaction and sends its batch. */
   :: d_step { !has_ended && id / ID_COUNT == generation && started_count < MAX_TRANSACTIONS && !in_flight[id] &&
          MAY_SEAL -> started_count++; in_flight_count++; in_flight[id] = started_count }
-  :: d_step { in_flight[id] && HAS_MARKERS && IS_BETWEEN_TRANSACTIONS && epoch[id] == known_epoch[id] ->
+  :: d_step { in_flight[id] && HAS_MARKERS && (IS_BETWEEN_TRANSACTIONS && !idle_state[id] || IS_IDLE_OPEN) &&
+         epoch[id] == known_epoch[id] ->
+       idle_state[id] = 0;
        state[id] = ONGOING; unmarked[id] = unmarked[id] | RECORD(in_flight[id]); unmarked_epoch[id] = epoch[id];
        undecided = undecided | RECORD(in_flight[id]); has_partition[id] = true }
   /* Its commit request arrives, also after the session has ended. */
-  :: d_step { in_flight[id] && state[id] == ONGOING ->
+  :: d_step { in_flight[id] && !idle_state[id] && state[id] == ONGOING ->
        assert(!has_rival_run);  /* No replaced session commits. */
        assert(committed == RECORD(in_flight[id]) - 1);  /* Every predecessor has committed. */
        committed = committed | RECORD(in_flight[id]); state[id] = PREPARE_COMMIT; epoch[id]++ }
@@ -97,6 +113,26 @@ active [ALL_IDS] proctype run_id() {
 #else
        has_ended = true
 #endif
+     }
+
+  /* The session begins an idle transaction. That request and the commit can follow the rotation, or the session's end. */
+  :: d_step { !has_ended && id / ID_COUNT == generation && idle_count < MAX_IDLE_TRANSACTIONS && !in_flight[id] &&
+         !idle_state[id] -> idle_count++; idle_state[id] = IDLE_REQUESTED }
+  :: d_step { idle_state[id] == IDLE_REQUESTED && MAY_BEGIN_IDLE && IS_BETWEEN_TRANSACTIONS && epoch[id] == known_epoch[id] ->
+       idle_state[id] = IDLE_OPEN; state[id] = ONGOING; has_partition[id] = true }
+  :: d_step { IS_IDLE_OPEN -> idle_state[id] = 0; state[id] = PREPARE_COMMIT; epoch[id]++; known_epoch[id]++ }
+  :: d_step { idle_state[id] && state[id] >= PREPARE_ABORT -> idle_state[id] = 0 }
+#ifdef CLOSE_IDLE_AT_ROTATION
+  :: d_step { idle_state[id] && id / ID_COUNT < generation -> idle_state[id] = 0 }
+#endif
+  /* The last audit of a stopping worker can start. */
+  :: d_step { !has_ended && in_flight_count == 0 &&
+#ifdef IGNORE_FORMER_IDLE
+         (!idle_state[id] || id / ID_COUNT < generation) ->
+#else
+         !idle_state[id] ->
+#endif
+       assert(state[id] != ONGOING)  /* No timeout writes a marker after that audit. */
      }
 
   /* The coordinator: a timeout, and a completion with or without the marker. */
@@ -159,7 +195,13 @@ active proctype run_rival() {
     assert((visible & before_barrier) == committed);  /* The rival runs on the last commit. */
     has_rival_run = true; before_barrier = 0
   }
-#ifdef REACH_END
+#if defined(REACH_END) && MAX_IDLE_TRANSACTIONS > 0
+  if
+  :: generation == 1 && !claim_offset[0] && idle_state[0] == IDLE_OPEN && state[0] == ONGOING ->
+     idle_state[0] == 0; assert(state[0] != PREPARE_COMMIT)
+  :: else
+  fi;
+#elif defined(REACH_END)
   assert(generation == 0 || committed != (1 << MAX_TRANSACTIONS) - 1 || !known_epoch[ID_COUNT] || !known_epoch[ID_COUNT + 1]);
 #endif
   /* It releases the task. Its tombstones of the earlier claims can be lost. */

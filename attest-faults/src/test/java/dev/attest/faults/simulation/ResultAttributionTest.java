@@ -309,6 +309,66 @@ class ResultAttributionTest extends LoadedFleetTestBase {
         assertThat(readLastHaltReason()).contains("whose results are in");
     }
 
+    /** The former owner reads the changelog only after that has lost its successor's barrier too. */
+    @Test
+    @KnownBug("results after the loss")
+    void checkpointOfAFormerOwnerHidesNoCommitAfterALostBarrier() {
+        truncationDelayMs = 3_600_000;
+        startWorkers(2, 1, 1, 10_000);
+        Map<Boolean, List<WorkerProcess>> byOwnership = partitionByOwnership(0);
+        SimulatedConnection former = byOwnership.get(true).get(0).getConnection();
+        SimulatedConnection successor = byOwnership.get(false).get(0).getConnection();
+        Set<Object> outputs =
+                listOutputs().stream().map(SimulatedPartition::getName).collect(Collectors.toSet());
+        TopicPartition changelog = getChangelog(0).getName();
+        former.setRoutesDown(route -> route.kind() == Route.Kind.ADMIN && outputs.contains(route.target()));
+        runFor(1_000);
+        producer.stop();
+        runFor(35_000);
+        former.setRoutesDown(route -> true);
+        long changelogEnd = getChangelog(0).getOffsets().end();
+        assertThat(scheduler.runUntil(() -> partitionByOwnership(0).get(true).size() == 2, 10_000))
+                .isTrue();
+        int earlierCount = countResults();
+        producer.appendTo(0);
+        assertThat(scheduler.runUntil(() -> countResults() > earlierCount, 5_000))
+                .isTrue();
+        runFor(100);
+        successor.setRoutesDown(route -> true);
+        int resultCount = countResults();
+
+        getChangelog(0).truncateTo(changelogEnd);
+        former.setRoutesDown(route -> !outputs.contains(route.target())
+                && !changelog.equals(route.target())
+                && !"transactions".equals(route.target()));
+        runFor(2_200);
+        fleet.machines().forEach(machine -> machine.setEnabled(false));
+        crashWorker();
+        loseCommits(getChangelog(0).getOffsets().end());
+        restartWorker();
+
+        assertThat(countResults()).as("results after the loss").isEqualTo(resultCount);
+        assertThat(readLastHaltReason()).contains("whose results are in");
+    }
+
+    @Test
+    void stopAfterAnElectionOfTheChangelogAuditsEveryOffset() {
+        truncationDelayMs = 3_600_000;
+        startWorkers(1, 0, 1, 10_000);
+        producer.stop();
+        runFor(1_000);
+        electChangelogLeaders();
+        runFor(1_000);
+        fleet.machines().get(0).setEnabled(false);
+        fleet.listProcesses().forEach(WorkerProcess::requestStop);
+        expireOutputsAfterStop();
+
+        restartWorker();
+
+        assertThat(readLastHaltReason()).as("halt on an intact log").isEmpty();
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+    }
+
     private Map<Boolean, List<WorkerProcess>> partitionByOwnership(int task) {
         return fleet.listProcesses().stream()
                 .collect(Collectors.partitioningBy(process -> process.getStatus().report().copies().stream()
