@@ -1287,7 +1287,11 @@ class StateContextTest {
         takeLastSnapshot();
         first.sendRecords(Region.INPUT, 1);
         loseEverything();
-        first.region.getCluster().append(new ProducerRecord<>(Region.INPUT, 0, null, new byte[1]));
+        // The brokers' clock is far ahead of the workers', so a record with that timestamp could wait instead of
+        // failing.
+        first.region
+                .getCluster()
+                .append(new ProducerRecord<>(Region.INPUT, 0, Workload.START_TIME_MS, null, new byte[1]));
         first.startWorker();
 
         // The first command can see the task run before it reaches the record without a key.
