@@ -150,6 +150,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A new client never reached a slow broker](timeouts-of-a-new-client.md)
 - [Lookups at a broker went one at a time](lookup-connections.md)
 - [The consumer group stayed behind a stopped application](final-group-offsets.md)
+- [2,048 tasks on two workers overflowed the stack, and a small heap](many-tasks-on-one-worker.md)
 
 ## Failover and placement
 
@@ -479,6 +480,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [An old refusal failed a resumed import](old-refusal-of-a-resumed-import.md)
 - [A cut-over dropped an unfinished erasure](unfinished-erasure-at-a-cutover.md)
 - [After a lost import, a repeated result put an older total back](repeated-result-after-a-lost-import.md)
+- [A cut-over waited for offsets that its input lacked](group-offset-beyond-the-input.md)
+- [A payment's result counted as that of an import](results-taken-for-imports.md)
 
 ## Snapshots, growth and deployment
 
@@ -656,6 +659,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [The partitioning of a topic that the job writes and reads](partitioning-of-a-written-topic.md)
 - [The rows of an added table counted from the time of the deployment](row-time-of-an-added-table.md)
 - [A roll-up lost results after a version that ended before its switch of delays](unfinished-switch-of-delays.md)
+- [A graceful stop delayed a record whose call emitted two timestamps](call-across-the-stop-time.md)
 
 ## Queries
 

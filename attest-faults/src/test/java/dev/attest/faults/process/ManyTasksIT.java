@@ -1,5 +1,6 @@
 package dev.attest.faults.process;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.Large;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
@@ -29,8 +30,9 @@ class ManyTasksIT {
     }
 
     @Test
+    @KnownBug("OutOfMemoryError")
     void smallHeapHoldsAllTasks() {
-        runAllTasks(400);
+        runAllTasks(200);
     }
 
     private void runAllTasks(int heapMegabytes) {
