@@ -116,3 +116,17 @@ No test remains weaker. The reviewer found no new wrong result in plain use. The
 - **Protocol.** The check for a successor before a checkpoint, and the empty commit after a rotation, [have no Spin model](checkpoint-of-a-former-owner.md#the-models).
 
 The reviewer suspected [a wrong total after a lost import](repeated-result-after-a-lost-import.md). A test confirmed it, and that change was reverted.
+
+## From 9657d5c1 to 048cc357
+
+A model reviewer who wrote none of these changes read them, and ran none. It also read 152b8f04, 4e505441 and 27da35af again, and agrees with their verdicts above.
+
+| Test or model | Verdict |
+| --- | --- |
+| `ManyTasksIT#smallHeapHoldsAllTasks` (7304a847) | Weaker: a known bug with 200 MB instead of a test with 400 MB. It expects only an `OutOfMemoryError`, so the repeated fencing at 400 MB has a row, but no test |
+| `StateContextTest#restoreExitsAtAnUnpublishedHalt` (aab3df0f) | As strict: the same assertion. One simulated worker in four has a clock that is 60 days slow, where a jump of stream time by 30 days is meant to wait |
+| `MirroredContentTest#emptySnapshotDoesNotFitAMirrorThatHasBegunLater` (152b8f04) | As strict: each case requires exactly one loss. All five now use `--mirror-first`, so none runs without it |
+| `Operator` (27da35af) | No oracle has changed. It does not check that the run has recreated an input, so a false refusal for an unread handover would no longer fail the run |
+| `ResultAttributionTest` (aa0dd90e) | Only an added known bug |
+
+The reviewer found no bug in `ProducerWriter` (85316444) or in the drain (cd85caf6). `RunningWorkerProbe` (8ce89e65) assumes that one process at a time has a directory ID. A copy of a state directory has the same ID, so the exit of a worker on the copy hides a paused original from a reset, whose claim used to refuse it. That was not reproduced.
