@@ -9,3 +9,5 @@
 **Test.** `RunningWorkerCheckTest#claimOfAKilledProcessDoesNotCountOnceItsSuccessorHasExited`.
 
 **Cost.** None.
+
+**Limit.** Like the check of heartbeats, this takes a copy of a state directory for the original. A model reviewer noted that; it was not reproduced.

@@ -8,4 +8,4 @@ The model that bound the handover attribute to its topic reported this gap. A he
 
 **Test.** `HandoverRecoveryTest.unreadHandoverDoesNotStartARecreatedInput`.
 
-The damage campaign met the refusal after a restore (`--snapshots`, seed 33000274), and its operator lacked the way on. It now moves the import partition, resumes the task and repeats the cut-over, and that run ends with no unprinted loss.
+The damage campaign met the refusal after a restore (`--snapshots`, seed 33000274), whose operator lacks the way on. With a change that moves the import partition, resumes the task and repeats the cut-over, that run ended with no unprinted loss. The change was withdrawn, because it would also have excused a false refusal.

@@ -23,8 +23,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -33,7 +31,6 @@ import org.apache.kafka.common.TopicPartition;
  * command can crash, and is then run again.
  */
 record Operator(Environment environment, Fleet fleet, History history, ResultOracle oracle) {
-    private static final Pattern STALE_HANDOVER = Pattern.compile("an unread handover in (\\S+)-(\\d+) ");
 
     /** Throws {@link RefusalException} if the commands have no plan. No worker may run. */
     void recoverApplication(List<Machine> machines, boolean isMirror) {
@@ -47,32 +44,6 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
             runCommand("repin", StateDisk.createEmpty(0), Recovery::pinTopics);
             IntStream.range(0, environment.scenario().taskCount()).forEach(this::setPositions);
         }
-        try {
-            restoreOrResumeTasks(isMirror);
-        } catch (RefusalException e) {
-            skipStaleHandovers(e);
-            restoreOrResumeTasks(isMirror);
-        }
-    }
-
-    /** Moves the import partition of each task with an unread handover to its end. Throws {@code refusal} if it names none. */
-    private void skipStaleHandovers(RefusalException refusal) {
-        List<MatchResult> handovers = STALE_HANDOVER
-                .matcher(String.valueOf(refusal.getMessage()))
-                .results()
-                .toList();
-        if (handovers.isEmpty()) {
-            throw refusal;
-        }
-        for (MatchResult handover : handovers) {
-            String topic = handover.group(1);
-            int task = Integer.parseInt(handover.group(2));
-            long endOffset = environment.getPartition(topic, task).getOffsets().end();
-            moveInput(task, Map.of(topic, endOffset), new ResultPolicy(false, /* maySkip= */ true, false));
-        }
-    }
-
-    private void restoreOrResumeTasks(boolean isMirror) {
         if (environment.bucket().isEnabled() && !isMirror && environment.workload() instanceof PaymentsWorkload) {
             runCommand(
                     "restore",

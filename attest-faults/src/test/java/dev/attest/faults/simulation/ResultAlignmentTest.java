@@ -602,14 +602,19 @@ class ResultAlignmentTest extends RecoveryTestBase {
     void secondMirrorWhoseFormerResultsHaveExpiredNeedsNoOption() {
         completeFailover();
         int formerCount = readTopic(OUTPUT).size();
+        long formerTimeMs = producer.getLastEventTimeMs();
         int resultCount = runUnderLoad().size() + 1;
         // A mirror cannot show that a state is only a transaction marker ahead of its results.
         producer.appendToAll();
         stopWorker();
-        environment
-                .getPartition(OUTPUT, 0)
-                .deleteBefore(
-                        readTopic(OUTPUT).get((formerCount + resultCount) / 2).offset());
+        // The result of a late payment would not show that the output starts after the former results.
+        long startOffset = readTopic(OUTPUT).stream()
+                .skip((formerCount + resultCount) / 2)
+                .filter(result -> result.timestamp() > formerTimeMs)
+                .findFirst()
+                .orElseThrow()
+                .offset();
+        environment.getPartition(OUTPUT, 0).deleteBefore(startOffset);
         mirrorAndReseed(machine.getDisk(), 100, 100, 100);
 
         runAction(RecoveryTestBase::setCopiesAside);

@@ -41,7 +41,12 @@ class SlowDiskStandbyTest extends LoadedFleetTestBase {
     @Test
     void smallFilesOfATransferShareBackgroundJobs() {
         List<Long> responseTimesMs = new ArrayList<>();
-        startStandby((service, response) -> {
+        startOwner();
+        // Merges make the number of files vary.
+        for (int second = 0; second < 600 && countOwnerRuns() < 20; second++) {
+            runFor(1_000);
+        }
+        enableStandby((service, response) -> {
             if (service == PeerService.FILE) {
                 responseTimesMs.add(scheduler.getMonotonicMs());
             }
@@ -75,7 +80,21 @@ class SlowDiskStandbyTest extends LoadedFleetTestBase {
     }
 
     private void startStandby(ResponseFilter filter) {
+        startOwner();
+        enableStandby(filter);
+    }
+
+    private void startOwner() {
         startWorkers(1, 1, 1, 120_000);
+    }
+
+    private long countOwnerRuns() {
+        return fleet.machines().get(0).getDisk().device().listFiles().stream()
+                .filter(file -> file.toString().endsWith(".run"))
+                .count();
+    }
+
+    private void enableStandby(ResponseFilter filter) {
         Machine machine = fleet.machines().get(1);
         machine.setOnNextStart(process -> process.configureTransfers(new TransferSettings(1L << 30, 0), filter));
         machine.setEnabled(true);
