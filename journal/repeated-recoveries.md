@@ -60,7 +60,7 @@ A fix for [a reused ID after a lost import](repeated-result-after-a-lost-import.
 
 ## Campaigns
 
-None has passed, and none has run after that revert. The generator's excuses are narrower from 087648fe on, and other changes lie between the rows.
+None has passed. The last row is the released code, with both reverts. The generator's excuses are narrower from 087648fe on, and other changes lie between the rows.
 
 | Commit | Seeds | Failed | With a wrong result |
 | --- | --- | --- | --- |
@@ -68,5 +68,6 @@ None has passed, and none has run after that revert. The generator's excuses are
 | dd4685cc | 20,000 | 31 | 6 |
 | 6aaf49cb | 10,000 | 20 | 2 |
 | e807e8d3 | The first 6,000, roughly | 17 | 6 |
+| aa0dd90e | 20,000 | 26 | 5 |
 
-The last two rows are not traced. Their wrong results are the seeds 240633, 246689, 250379, 250930, 253462, 253978, 255935 and 256005. Some can be errors of the model, as 229503 was.
+The last three rows are not traced. The wrong results of the last are the seeds 260623, 260880, 262394, 265611 and 267411. Those of the two before it are 240633, 246689, 250379, 250930, 253462, 253978, 255935 and 256005. Some can be errors of the model, as 229503 was.

@@ -40,7 +40,7 @@ class LifeSimulationTest {
     @Test
     @KnownBug("the first seed with a wrong result")
     void severalRecoveriesGiveNoWrongResult() {
-        assertThat(LongStream.of(238938, 253462, 250930, 240633, 246689, 250379, 253978, 255935, 256005)
+        assertThat(LongStream.of(260623, 260880, 262394, 265611, 267411)
                         .filter(seed -> !Campaign.runCampaign("--life", "--first-seed=" + seed, "--seeds=1")
                                 .failures()
                                 .isEmpty())

@@ -48,13 +48,17 @@ class SlowDiskStandbyTest extends LoadedFleetTestBase {
         }
         enableStandby((service, response) -> {
             if (service == PeerService.FILE) {
+                if (responseTimesMs.isEmpty()) {
+                    // Any wait for a write job then exceeds the limit, whatever the random delays are.
+                    fleet.machines().get(1).getProcess().pauseJobs(2 * getMaxJobDelayMs());
+                }
                 responseTimesMs.add(scheduler.getMonotonicMs());
             }
             return response;
         });
 
         assertThat(waitForStandby(CATCH_UP_TIMEOUT_MS)).isTrue();
-        assertThat(responseTimesMs).hasSizeGreaterThan(10);
+        assertThat(responseTimesMs).hasSizeGreaterThan(8);
         assertThat(responseTimesMs.get(responseTimesMs.size() - 1) - responseTimesMs.get(0))
                 .as("duration of the download")
                 .isLessThan(getMaxJobDelayMs());
