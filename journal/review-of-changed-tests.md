@@ -126,7 +126,17 @@ A model reviewer who wrote none of these changes read them, and ran none. It als
 | `ManyTasksIT#smallHeapHoldsAllTasks` (7304a847) | Weaker: a known bug with 200 MB instead of a test with 400 MB. It expects only an `OutOfMemoryError`, so the repeated fencing at 400 MB has a row, but no test |
 | `StateContextTest#restoreExitsAtAnUnpublishedHalt` (aab3df0f) | As strict: the same assertion. One simulated worker in four has a clock that is 60 days slow, where a jump of stream time by 30 days is meant to wait |
 | `MirroredContentTest#emptySnapshotDoesNotFitAMirrorThatHasBegunLater` (152b8f04) | As strict: each case requires exactly one loss. All five now use `--mirror-first`, so none runs without it |
-| `Operator` (27da35af) | No oracle has changed. It does not check that the run has recreated an input, so a false refusal for an unread handover would no longer fail the run |
+| `Operator` (27da35af) | Reverted in cbc798ad, and as strict as before: a false refusal for an unread handover fails the run again. So does the valid refusal of seed 33000274 with `--snapshots` |
 | `ResultAttributionTest` (aa0dd90e) | Only an added known bug |
 
 The reviewer found no bug in `ProducerWriter` (85316444) or in the drain (cd85caf6). `RunningWorkerProbe` (8ce89e65) assumes that one process at a time has a directory ID. A copy of a state directory has the same ID, so the exit of a worker on the copy hides a paused original from a reset, whose claim used to refuse it. That was not reproduced.
+
+## From 70019e27 to d296402e
+
+A model reviewer who wrote none of these changes read them, and ran none.
+
+| Test | Verdict |
+| --- | --- |
+| `ResultAlignmentTest#secondMirrorWhoseFormerResultsHaveExpiredNeedsNoOption` | The same assertions, with an explicit precondition. If the oldest retained result is late, `findCoverage` returns `UNKNOWN` by design, and the plan asks for `--results-match`. That refusal is safe, but needless here. The reviewer found no test of that advice, and no known issue for it |
+| `SlowDiskStandbyTest#smallFilesOfATransferShareBackgroundJobs` | As strict. The precondition fell from over 10 responses to over 8, but the limit is unchanged, and with paused jobs any wait for a write job exceeds it. Without 3ad58388, its author measured 5,388 ms against the limit of 2,000 ms |
+| `LifeSimulationTest#severalRecoveriesGiveNoWrongResult` | The same assertion, with the five seeds of the last campaign. The nine former seeds no longer run, and were not traced, so they do not count as fixed. The journal keeps them |
