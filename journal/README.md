@@ -744,6 +744,7 @@ Each file is one design decision or one bug: the problem, the options with their
 
 </details>
 - [A check of clients' records after the work on stalls](record-check-at-scale.md)
+- [Six model testers, and the last campaigns before 0.4.1](testers-of-the-release.md)
 
 ## Measurements
 

@@ -23,7 +23,7 @@ With the former forks, 8 cores would run two unit JVMs and three on real process
 | Fewer seeds or rounds | Rejected: the tests would be weaker |
 | The eight longest classes behind the profile `large` | Chosen. Each takes 7 to 13 minutes, because its tests run one command after another |
 
-**Result.** On 0898d20a, CI passed in 45 minutes on 8 cores, with 268 CPU minutes. The eight classes passed on the VM, in 4 to 11 minutes each. So did `BacklogChaosIT` and `EpochExhaustionIT`. `FleetChaosIT` gave no verdict: its checker exhausted the test's own heap of 1 GB. A second run with 5 GB had checked 3.4 million results without a violation when it was stopped by accident, after 12 of its 14 faults.
+**Result.** On 0898d20a, CI passed in 45 minutes on 8 cores, with 268 CPU minutes. The eight classes passed on the VM, in 4 to 11 minutes each. So did `BacklogChaosIT` and `EpochExhaustionIT`. `FleetChaosIT` [passed later](testers-of-the-release.md#campaigns), with 8 GB, but here gave no verdict: its checker exhausted the test's own heap of 1 GB. A second run with 5 GB had checked 3.4 million results without a violation when it was stopped by accident, after 12 of its 14 faults.
 
 **Cost.** CI no longer runs most tests of restores from exports, nor those of log damage and failed records, on real processes. Their simulations stay. Someone must run `mvn verify -Plarge` on a large machine before a release.
 

@@ -1,6 +1,6 @@
 # Five model testers on the first fixes
 
-Three model testers had about 70 minutes each on 0e3b15c5, with real brokers and unchanged programs. Two more had 25 minutes on the resulting fixes, at 26a62e48. Each find repeated. No tester has run a later commit.
+Three model testers had about 70 minutes each on 0e3b15c5, with real brokers and unchanged programs. Two more had 25 minutes on the resulting fixes, at 26a62e48. Each find repeated. [Later testers](testers-of-the-release.md) ran the release.
 
 | Part | Finds | What held |
 | --- | --- | --- |

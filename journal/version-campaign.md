@@ -13,3 +13,5 @@
 With that oracle, 9 of 757 seeds failed, in which [a global join found no row](row-time-of-an-added-table.md). The product was wrong. Grace periods now reach 45 s again, as in the former test.
 
 The next 3,000 seeds found [one wrong result](unfinished-switch-of-delays.md), and 11 timeouts or refusals. The five of those that were traced were mistakes of the generator: a graceful stop that a fault had requested was still in progress. Its worker returned as a second canary, or it overlapped with the stop that had to empty a stage, although the reference asks for one at a time. The generator now waits for such stops.
+
+After these fixes, [20,500 new pairs passed](testers-of-the-release.md#campaigns).

@@ -9,6 +9,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.HaltNote;
 import dev.attest.execution.HandoverState;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.ProducerRecords;
@@ -600,6 +601,16 @@ class ResultAlignmentTest extends RecoveryTestBase {
 
     @Test
     void secondMirrorWhoseFormerResultsHaveExpiredNeedsNoOption() {
+        failOverAgainAfterExpiry(/* isOldestResultLate= */ false);
+    }
+
+    @Test
+    @KnownBug("Pass --results-match instead if retention has deleted that result")
+    void secondMirrorThatStartsWithALatePaymentNeedsNoOption() {
+        failOverAgainAfterExpiry(/* isOldestResultLate= */ true);
+    }
+
+    private void failOverAgainAfterExpiry(boolean isOldestResultLate) {
         completeFailover();
         int formerCount = readTopic(OUTPUT).size();
         long formerTimeMs = producer.getLastEventTimeMs();
@@ -607,10 +618,9 @@ class ResultAlignmentTest extends RecoveryTestBase {
         // A mirror cannot show that a state is only a transaction marker ahead of its results.
         producer.appendToAll();
         stopWorker();
-        // The result of a late payment would not show that the output starts after the former results.
         long startOffset = readTopic(OUTPUT).stream()
                 .skip((formerCount + resultCount) / 2)
-                .filter(result -> result.timestamp() > formerTimeMs)
+                .filter(result -> (result.timestamp() <= formerTimeMs) == isOldestResultLate)
                 .findFirst()
                 .orElseThrow()
                 .offset();
