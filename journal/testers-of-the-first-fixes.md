@@ -18,6 +18,8 @@ Wrapped keys, low disks, handshake floods and preflight's refusals after their f
 
 ## Leads, from reading only
 
+All were examined before the release, and all but one needed a fix.
+
 - `StartSearch.addExtension` keeps no margin while the log start is 0, so retention's first deletion could halt a task. [Fixed](lookback-extension.md).
 - A cut-over drops the old application's pending erasure request, and `erase` is not refused during its replay.
 - A closing worker's last audit checkpoint is not guarded against a successor's claim.

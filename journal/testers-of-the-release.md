@@ -30,7 +30,7 @@ Its checker first reported two overlapping transactions. Both were between one w
 | `--life` | aa0dd90e | 20,000 | [26, with 5 wrong results](repeated-recoveries.md#campaigns) |
 | `--damage '.*'` | aa0dd90e | 1,437 | 0; 234 had a needless acceptance |
 | The same, `--dense` | aa0dd90e | 1,091 | 0; 129 had a needless acceptance |
-| The same, `--snapshots` | aa0dd90e | Not counted | Seed 36000013 lacks dead letters after damage to six kinds of topic. It is not traced |
+| The same, `--snapshots` | aa0dd90e | 854 | Seed 36000013 lacks dead letters after damage to six kinds of topic. It is not traced |
 | `--event-time` | aa0dd90e | 1,807 | 0 |
 | Without options | aa0dd90e | 569 | 0 |
 
